@@ -1,4 +1,4 @@
-# A lost ledger slows the expiry of holds that avoid it (open)
+# A lost ledger slows the expiry of holds that avoid it 
 
 Found by a model testing the [fix for expiries](expiries-halted-a-ledger.md).
 
@@ -8,10 +8,12 @@ With EUR paused and 2,200 USD/EUR transfers waiting, the last of 6,500 USD/GBP h
 
 ## Cause
 
-By reading: while a ledger is saturated, `AdmissionControl.tryAdmitExpiry` admits one group of multi-ledger expiries for each report.
+While a ledger was saturated, `AdmissionControl.tryAdmitExpiry` admitted one group of multi-ledger expiries for each report, whichever ledgers they named.
 
-The fix was kept, because the bug that it ended halted a healthy ledger for the whole outage. Eviction may now make that rule unnecessary; this was not tried.
+## Fix
+
+An expiry now waits only while one of its own ledgers is silent. Without any rule, 887 expiries of the lost ledger waited in `LostLedgerExpiryTest`, just more than fit the heap.
 
 ## Test
 
-`SaturatedExpiryTest.holdsThatAvoidALostLedgerExpireWithinASecond`, which is expected to fail
+`SaturatedExpiryTest.holdsThatAvoidALostLedgerExpireWithinASecond`

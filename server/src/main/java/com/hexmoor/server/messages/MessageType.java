@@ -144,15 +144,12 @@ public enum MessageType {
     PROBE_WAITS(55),
 
     /**
-     * Reply to PROBE_WAITS: varint request id, the sized bit set of the indexes of the operations that could wait, that
-     * of the others  which a strict probe does not clear, and whether the replica needs strict probes.
+     * Reply to PROBE_WAITS: varint request id, the sized bit set of the indexes of the operations that could wait, and two
+     * zero bytes, which a gateway of cluster version 4 reads.
      */
     WAITS(56),
 
-    /**
-     * Gateway to ledger node: varint ledger, then the longs idHigh, idLow and account of each probed debit  that will
-     * not be admitted without another probe.
-     */
+    /** Only a gateway of cluster version 4 sends it, after a varint ledger. Replicas ignore it. */
     RELEASE_DEBITS(57),
 
     ACTIVE_PRINCIPAL(58, ActivePrincipal.class),

@@ -1,6 +1,6 @@
 package com.hexmoor.server.messages;
 
-/** The ids in PROBE_WAITS and RELEASE_DEBITS, which have no field for the principal. */
+/** The ids in PROBE_WAITS, which has no field for the principal. */
 public final class ReservationIds {
     /** It is odd, so one id of two principals always gives two results. */
     private static final long PRINCIPAL_FACTOR = 0x9E3779B97F4A7C15L;

@@ -15,7 +15,7 @@ public final class StalledAccounts {
     private static final long SAMPLE_INTERVAL_NANOS = 50_000_000;
     /** An operation that is undecided for this many samples is stalled. A pause of the node counts as one sample. */
     private static final int STALLED_SAMPLE_COUNT = 5;
-    /** A stall is recent until its operation is this many samples old. */
+    /** The samples between two scans of all operations. Until there are that many, every account may be stalled. */
     private static final int RECENT_SAMPLE_COUNT = 25;
 
     private final DependencyGraph graph;
@@ -29,8 +29,6 @@ public final class StalledAccounts {
     private int samplesUntilRescan;
     /** stalledTags includes the accounts of all undecided operations through this position. */
     private long scannedPosition;
-
-    private boolean hasRecentStall = true;
 
     public StalledAccounts(DependencyGraph graph) {
         this.graph = graph;
@@ -55,7 +53,6 @@ public final class StalledAccounts {
         }
         int lastStalledIndex = findLastOperation(samples.getLong(RECENT_SAMPLE_COUNT - STALLED_SAMPLE_COUNT));
         long lastStalledPosition = log.getPosition(lastStalledIndex);
-        hasRecentStall = lastStalledPosition > samples.getLong(0);
         if (samplesUntilRescan == 0) {
             stalledTags.clear();
             samplesUntilRescan = RECENT_SAMPLE_COUNT;
@@ -73,11 +70,6 @@ public final class StalledAccounts {
     /** Returns whether an undecided operation of the account with tag may be stalled, or wait for one that is. */
     public boolean mayBeStalled(int tag) {
         return tag != NONE && (samples.size() < RECENT_SAMPLE_COUNT || stalledTags.get(tag));
-    }
-
-    /** Returns whether, as of {@link #updateAccounts}, an operation has stalled in the last second. */
-    public boolean hasRecentStall() {
-        return hasRecentStall;
     }
 
     /** Returns the index of the newest undecided operation through maxPosition, or NONE. */

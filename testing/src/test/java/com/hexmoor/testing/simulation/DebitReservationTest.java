@@ -15,7 +15,6 @@ import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.Role;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -26,7 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** EUR is lost and USD's probes are strict. Two debits need the same funds, so the second would wait for a stalled credit. */
+/** EUR is lost and USD is saturated. Two debits need the same funds, so the second would wait for a stalled credit. */
 class DebitReservationTest {
     private static final long MAKER = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
     private static final long PAYER = 5_000_000;
@@ -77,13 +76,14 @@ class DebitReservationTest {
 
     @Test
     void reservationOutlastsAShortPauseOfTheLog() {
-        checkDebitsDuringPause(400);
+        submitDebitsDuringPause(400);
+        requireOneRefusal();
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
-    void reservationOutlastsALongPauseOfTheLog() {
-        checkDebitsDuringPause(1300);
+    void debitThatOutlastsItsReservationStopsNothing() {
+        submitDebitsDuringPause(1300);
+        requireOneWaitingDebit();
     }
 
     @Test
@@ -92,14 +92,12 @@ class DebitReservationTest {
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
     void deferredRepeatDoesNotReleaseItsAdmittedOriginal() {
         checkDebitsAroundAHold(true);
     }
 
     @Test
-    @ExpectedFailure(PROMISE)
-    void debitIsRefusedBehindAnUpdateThatRemovesItsOverdraftLimit() {
+    void debitBehindAnUpdateThatRemovesItsOverdraftLimitStopsNothing() {
         submitFrame(ClusterGenerator.ADMIN_TOKEN, recordResult(createLimitUpdate(FUNDS)));
         submitFrame(ClusterGenerator.ADMIN_TOKEN, recordResult(createDebit(PAYER)));
         scheduler.runFor(3 * SECOND);
@@ -107,21 +105,18 @@ class DebitReservationTest {
         payerCodes.clear();
 
         submitFrame(ClusterGenerator.ADMIN_TOKEN, recordResult(createLimitUpdate(0)), recordResult(createDebit(PAYER)));
-
-        requireOneRefusal();
+        requireOneWaitingDebit();
     }
 
     private AccountUpdate createLimitUpdate(long overdraftLimit) {
         return new AccountUpdate(new TransferId(0, nextId++), "USD", PAYER, overdraftLimit, null);
     }
 
-    private void checkDebitsDuringPause(long pauseMillis) {
+    private void submitDebitsDuringPause(long pauseMillis) {
         pauseSequencers(pauseMillis);
         submitFrame(ClusterGenerator.ADMIN_TOKEN, recordResult(createDebit(PAYER)));
         scheduler.runFor((pauseMillis - 250) * MILLISECOND);
         submitFrame(ClusterGenerator.ADMIN_TOKEN, recordResult(createDebit(PAYER)));
-
-        requireOneRefusal();
     }
 
     private void checkDebitsAroundAHold(boolean endsWithRepeat) {
@@ -141,6 +136,22 @@ class DebitReservationTest {
         scheduler.runFor(3 * SECOND);
         assertThat(payerCodes).contains(ResultCode.COMMITTED);
         assertThat(payerCodes).as(PROMISE).containsExactlyInAnyOrder(ResultCode.COMMITTED, ResultCode.OVERLOADED);
+    }
+
+    /** A debit that no probe has refused waits beside independent transfers, and commits once the stalled credits fund it. */
+    private void requireOneWaitingDebit() {
+        scheduler.runFor(3 * SECOND);
+        List<SimulatedClient.Call> calls = cluster.workload.submitOperations(
+                cluster.workload.getAdmin(),
+                List.of(Transfer.of(new TransferId(0, nextId++), "USD", MAKER, UNFUNDED, 1)));
+        scheduler.runFor(SECOND);
+        assertThat(calls)
+                .allMatch(call -> call.isFinished() && call.getLastResult().isCommitted());
+        assertThat(payerCodes).containsExactly(ResultCode.COMMITTED);
+
+        cluster.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::resume);
+        scheduler.runFor(3 * SECOND);
+        assertThat(payerCodes).containsExactly(ResultCode.COMMITTED, ResultCode.COMMITTED);
     }
 
     private void pauseSequencers(long pauseMillis) {

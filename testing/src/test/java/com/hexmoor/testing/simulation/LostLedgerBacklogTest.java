@@ -217,17 +217,15 @@ class LostLedgerBacklogTest {
 
         assertThat(codes)
                 .as(INDEPENDENCE_PROMISE)
-                .containsExactly(ResultCode.OVERLOADED, ResultCode.COMMITTED, ResultCode.COMMITTED);
+                .containsExactly(ResultCode.INSUFFICIENT_FUNDS, ResultCode.COMMITTED, ResultCode.COMMITTED);
     }
 
     @Test
-    @ExpectedFailure(INDEPENDENCE_PROMISE)
     void deferredDebitDoesNotRefuseALargeFrameOfOtherAccounts() {
         checkLargeFrameBehindHeldDebit(false);
     }
 
     @Test
-    @ExpectedFailure(INDEPENDENCE_PROMISE)
     void deferredDebitDoesNotRefuseALargeFrameOfItsOwnAccount() {
         checkLargeFrameBehindHeldDebit(true);
     }
@@ -241,7 +239,7 @@ class LostLedgerBacklogTest {
         for (int index = 0; index < 50; index++) {
             transfers.add(Transfer.of(createId(), "USD", idle, MAKER, 2));
             transfers.add(Transfer.of(createId(), "USD", idle, MAKER, 2));
-            expectedCodes.addAll(List.of(ResultCode.COMMITTED, ResultCode.OVERLOADED));
+            expectedCodes.addAll(List.of(ResultCode.COMMITTED, ResultCode.INSUFFICIENT_FUNDS));
         }
         fundAccount(idle, 100);
         List<SimulatedClient.Call> originals = submitOperations(50, index -> transfers.get(2 * index));
@@ -254,9 +252,33 @@ class LostLedgerBacklogTest {
     }
 
     @Test
-    @ExpectedFailure(INDEPENDENCE_PROMISE)
     void refusedFxTransferDoesNotReserveTheFundsOfALaterDebit() {
         checkDebitAfterUnfundedExchange(50);
+    }
+
+    @Test
+    @ExpectedFailure(INDEPENDENCE_PROMISE)
+    void refusedFxTransferDoesNotReserveTheFundsOfASaturatedAccount() {
+        openCustomers("USD", 1);
+        openCustomers("GBP", 1);
+        loseLedger();
+        submitOperations(1, _ -> createExchange("EUR", MAKER + 1, "GBP", 0, 1));
+        submitOperations(100, _ -> createExchange("EUR", MAKER + 1, "USD", 0, 1));
+        submitOperations(50, _ -> Transfer.of(createId(), "USD", FIRST_CUSTOMER, MAKER, 1));
+        submitOperations(1, _ -> Transfer.of(createId(), "USD", MAKER, FIRST_CUSTOMER, 10));
+        scheduler.runFor(2 * SECOND);
+
+        List<ResultCode> codes = submitFrames(
+                2,
+                Transfer.of(
+                        createId(),
+                        new Leg("USD", FIRST_CUSTOMER, -5),
+                        new Leg("USD", MAKER, 5),
+                        new Leg("GBP", FIRST_CUSTOMER, -1),
+                        new Leg("GBP", MAKER, 1)),
+                Transfer.of(createId(), "USD", FIRST_CUSTOMER, MAKER, 10));
+        assertThat(codes.getFirst()).isEqualTo(ResultCode.OVERLOADED);
+        assertThat(codes.getLast()).as(INDEPENDENCE_PROMISE).isEqualTo(ResultCode.COMMITTED);
     }
 
     @Test
@@ -265,7 +287,6 @@ class LostLedgerBacklogTest {
     }
 
     @Test
-    @ExpectedFailure(REJECTION_PROMISE)
     void fullNodeRejectsAnUnfundedTransferJustAfterAStall() {
         checkUnfundedTransfer(700 * MILLISECOND);
     }
@@ -520,7 +541,7 @@ class LostLedgerBacklogTest {
                         new Leg("GBP", MAKER, 1)),
                 Transfer.of(createId(), "USD", idle, MAKER, 100));
 
-        assertThat(codes.getFirst()).isEqualTo(ResultCode.OVERLOADED);
+        assertThat(codes.getFirst()).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
         assertThat(codes.getLast()).as(INDEPENDENCE_PROMISE).isEqualTo(ResultCode.COMMITTED);
     }
 
@@ -539,7 +560,7 @@ class LostLedgerBacklogTest {
 
         List<ResultCode> codes = submitFrames(transfers.length, transfers);
 
-        assertThat(codes.getFirst()).isEqualTo(ResultCode.OVERLOADED);
+        assertThat(codes.getFirst()).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
         assertThat(Collections.frequency(codes, ResultCode.COMMITTED))
                 .as(INDEPENDENCE_PROMISE)
                 .isEqualTo(debitCount);

@@ -14,7 +14,6 @@ import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedProcess;
@@ -42,7 +41,6 @@ class SaturatedExpiryTest {
     }
 
     @Test
-    @ExpectedFailure("the open holds after 1 s")
     void holdsThatAvoidALostLedgerExpireWithinASecond() {
         requireTimelyExpiry(true);
     }

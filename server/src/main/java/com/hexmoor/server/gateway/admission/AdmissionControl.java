@@ -22,6 +22,7 @@ import com.hexmoor.server.scheduling.PendingSums;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a valid operation enters the log now, and otherwise names the cause. */
@@ -68,7 +69,6 @@ public final class AdmissionControl {
     private long relayOutageNanos;
     private long lastAppliedReportNanos;
     private long stallEndNanos;
-    private long allowanceRenewalCount;
     private boolean isSequencerSlow;
     private @Nullable RefusalCause sequencerRefusal;
 
@@ -229,7 +229,7 @@ public final class AdmissionControl {
      * for another ledger is charged, by this method or by {@link #admitOperation}.
      */
     public boolean tryAdmitExpiry(Operation expiry) {
-        if (!hasAvailableLedgers(expiry) || checkHeapAllowances(expiry) != null || awaitsExpiryReport(expiry)) {
+        if (!hasAvailableLedgers(expiry) || checkHeapAllowances(expiry) != null || hasSilentLedger(expiry)) {
             return false;
         }
         for (int index = 0; index < expiry.participantCount; index++) {
@@ -248,16 +248,9 @@ public final class AdmissionControl {
         }
     }
 
-    /** A saturated ledger's minimum allowance is renewed without end, so each other ledger must show that it still executes. */
-    private boolean awaitsExpiryReport(Operation expiry) {
-        boolean hasSaturation = false;
-        boolean hasUnreportedExpiries = false;
-        for (int index = 0; index < expiry.participantCount; index++) {
-            LedgerAdmission gate = gates[expiry.participants[index]];
-            hasSaturation |= gate.hasSaturation();
-            hasUnreportedExpiries |= gate.unreportedExpiryBytes.hasAppendedUnits();
-        }
-        return expiry.participantCount > 1 && hasSaturation && hasUnreportedExpiries;
+    private boolean hasSilentLedger(Operation operation) {
+        return IntStream.range(0, operation.participantCount)
+                .anyMatch(index -> gates[operation.participants[index]].load.silent());
     }
 
     /** Counts an operation of submission as answered with outcome. */
@@ -298,11 +291,6 @@ public final class AdmissionControl {
     /** Returns the cause if the backlog of ledger is near or above the target, and otherwise null. */
     public @Nullable RefusalCause findBacklog(int ledger) {
         return gates[ledger].backlogMillis > settings.targetDelayMillis() / 2 ? gates[ledger].backlogged : null;
-    }
-
-    /** Returns how often a saturated ledger's report has freed the allowance of operations that may still be undecided. */
-    long getAllowanceRenewalCount() {
-        return allowanceRenewalCount;
     }
 
     public long getOperationsInFlight() {
@@ -412,12 +400,10 @@ public final class AdmissionControl {
                 / 1e6;
         double allowance = hasStalledLedger && nowNanos < stallEndNanos ? window.getStallAllowance() : 0;
         for (LedgerAdmission gate : gates) {
-            long chargedBytes = gate.unreportedBytes.getCount();
             long reportedPosition = gate.allowance.isKnown() ? gate.allowance.position() : Long.MAX_VALUE;
             gate.unreportedBytes.removeReported(reportedPosition, nowNanos);
             gate.unreportedHoldParts.removeReported(reportedPosition, nowNanos);
             gate.unreportedExpiryBytes.removeReported(reportedPosition, nowNanos);
-            allowanceRenewalCount += gate.hasSaturation() && gate.unreportedBytes.getCount() < chargedBytes ? 1 : 0;
             gate.updateExpiredBytes(expiredCost);
             double limit = window.computeLimit(gate.backlogMillis);
             gate.costLimit = allowance

@@ -40,11 +40,6 @@ public final class UnreportedUsage {
         return totalCount;
     }
 
-    /** Returns whether a chunk that was appended is still unreported. */
-    boolean hasAppendedUnits() {
-        return totalCount > openChunkCount;
-    }
-
     void addUnits(long unitCount) {
         openChunkCount += unitCount;
         totalCount += unitCount;

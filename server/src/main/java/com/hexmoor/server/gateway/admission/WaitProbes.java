@@ -13,13 +13,9 @@ import com.hexmoor.server.messages.ReservationIds;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 
 /**
@@ -33,27 +29,21 @@ public final class WaitProbes {
     /** After this time a probe is repeated for which some ledger had no usable link. */
     private static final long UNSENT_RETRY_NANOS = 20_000_000;
 
-    /** How long after its arrival an operation may wait for funds in flight. Later, those count as stalled. */
-    private static final long MAX_DELAY_NANOS = 200_000_000;
-
-    private static final long DEFERRED_RETRY_NANOS = 20_000_000;
-
     private static final long MAX_QUEUED_BYTES = 1 << 20;
     private static final int MAX_REQUEST_COUNT = 16_384;
 
-    /** The items of probe about which ledger is asked. */
+    /** The items of probe about which one ledger is asked. */
     private static final class Request {
         final FrameProbe probe;
-        final int ledger;
 
         /** Empty after the first answer. */
         final BitSet items;
 
         int pendingAnswerCount;
 
-        Request(FrameProbe probe, int ledger, BitSet items, int pendingAnswerCount) {
+        Request(FrameProbe probe, BitSet items, int pendingAnswerCount) {
             this.probe = probe;
-            this.ledger = ledger;
+
             this.items = items;
             this.pendingAnswerCount = pendingAnswerCount;
         }
@@ -61,24 +51,16 @@ public final class WaitProbes {
 
     private record UnsentRequest(long id, BitSet items, ByteWriter message, List<Link> links) {}
 
-    private record AccountKey(int ledger, long account) {}
-
-    private record Debit(long idHigh, long idLow, AccountKey key) {}
-
-    private final NodeRuntime runtime;
     private final AdmissionControl admission;
     private final RelayViews relayViews;
     private final PeerLinks links;
     /** By id, oldest first. */
     private final LinkedHashMap<Long, Request> requests = new LinkedHashMap<>();
 
-    /** By ledger. The replica that answers first may have more heap than one that has asked for strict probes. */
-    private final Map<Integer, Long> strictEndNanos = new HashMap<>();
-
     private long lastRequestId;
 
     public WaitProbes(NodeRuntime runtime, AdmissionControl admission, RelayViews relayViews) {
-        this.runtime = runtime;
+
         this.admission = admission;
         this.relayViews = relayViews;
         links = new PeerLinks(runtime);
@@ -89,7 +71,6 @@ public final class WaitProbes {
         FrameProbe probe = frame.probe;
         return probe != null
                 && coversItem(probe, frame.nextItemIndex, nowNanos)
-                && !probe.isDeferred(frame.nextItemIndex, nowNanos)
                 && (probe.pendingCounts[frame.nextItemIndex] == 0 || probe.mayWait(frame.nextItemIndex));
     }
 
@@ -99,7 +80,7 @@ public final class WaitProbes {
         return probe != null && hasAnswer(frame, nowNanos) && !probe.mayWait(frame.nextItemIndex);
     }
 
-    /** Returns whether a probe has found that the item of frame at itemIndex may wait, so that it is deferred or refused. */
+    /** Returns whether a probe has found that the item of frame at itemIndex may wait, so that it is refused. */
     public static boolean predictsWait(QueuedFrame frame, int itemIndex) {
         return frame.probe != null && frame.probe.mayWait(itemIndex);
     }
@@ -110,9 +91,7 @@ public final class WaitProbes {
         if (first.probe != null && coversItem(first.probe, first.nextItemIndex, nowNanos)) {
             return;
         }
-        if (first.probe != null && first.probe.isDeferred(first.nextItemIndex, nowNanos)) {
-            releaseCompetingDebits(connection, decoder);
-        }
+
         first.probe = null;
         while (!requests.isEmpty() && nowNanos >= requests.firstEntry().getValue().probe.expiryNanos) {
             requests.pollFirstEntry();
@@ -137,89 +116,20 @@ public final class WaitProbes {
             requests.remove(requestId);
         }
         BitSet waitingItems = BitSet.valueOf(message.readSizedBytes());
-        BitSet uncertainItems = BitSet.valueOf(message.readSizedBytes());
-        long nowNanos = runtime.getNanoTime();
-        if (message.readBoolean()) {
-            strictEndNanos.put(request.ledger, nowNanos + VALIDITY_NANOS);
-        }
+
         if (!request.items.isEmpty()) {
             FrameProbe probe = request.probe;
             probe.waitingItems.or(waitingItems);
-            probe.uncertainItems.or(uncertainItems);
-            if (nowNanos < strictEndNanos.getOrDefault(request.ledger, Long.MIN_VALUE)) {
-                probe.strictItems.or(request.items);
-            }
+
             request.items.stream().forEach(itemIndex -> probe.pendingCounts[itemIndex]--);
             request.items.clear();
-        }
-    }
-
-    /**
-     * Ends the reservations of the frames of connection that must be probed again, and invalidates their probes. Those are the
-     * first frame, and each later one with a debit on an account whose funds an earlier such frame needs. A debit must not count
-     * against an item that is admitted before it.
-     */
-    private void releaseCompetingDebits(ClientConnection connection, QueuedFrame.ItemDecoder decoder) {
-        var reprobedAccounts = new HashSet<AccountKey>();
-        var messagesByLedger = new TreeMap<Integer, ByteWriter>();
-        for (QueuedFrame frame : connection.queuedFrames) {
-            if (frame.probe == null) {
-                continue;
-            }
-            var debits = new ArrayList<Debit>();
-            var conditionAccounts = new ArrayList<AccountKey>();
-            ByteReader items = frame.createItemReader();
-            for (int itemIndex = frame.nextItemIndex; itemIndex < frame.itemCount; itemIndex++) {
-                Operation operation = decoder.decodeItem(items.readSection(), connection.getToken());
-                if (operation != null && operation.checksBalances()) {
-                    assignReservationId(connection, operation);
-                    collectChecks(operation, debits, conditionAccounts);
-                }
-            }
-            if (!frame.equals(connection.queuedFrames.getFirst())
-                    && debits.stream().noneMatch(debit -> reprobedAccounts.contains(debit.key))) {
-                continue;
-            }
-            frame.probe = null;
-            reprobedAccounts.addAll(conditionAccounts);
-            for (Debit debit : debits) {
-                reprobedAccounts.add(debit.key);
-                messagesByLedger
-                        .computeIfAbsent(
-                                debit.key.ledger,
-                                ledger -> MessageType.RELEASE_DEBITS
-                                        .startMessage()
-                                        .writeVarint(ledger))
-                        .writeLong(debit.idHigh)
-                        .writeLong(debit.idLow)
-                        .writeLong(debit.key.account);
-            }
-        }
-        messagesByLedger.forEach((ledger, message) ->
-                findUsableLinks(ledger).forEach(link -> MessageFragments.sendMessage(link, message)));
-    }
-
-    private static void assignReservationId(ClientConnection connection, Operation operation) {
-        operation.idHigh = ReservationIds.computeHigh(connection.getToken().principalNumber(), operation.idHigh);
-    }
-
-    private static void collectChecks(Operation transfer, List<Debit> debits, List<AccountKey> conditionAccounts) {
-        for (int leg = 0; leg < transfer.legCount; leg++) {
-            if (transfer.legAmounts[leg] < 0) {
-                var key = new AccountKey(transfer.legLedgers[leg], transfer.legAccounts[leg]);
-                debits.add(new Debit(transfer.idHigh, transfer.idLow, key));
-            }
-        }
-        for (int index = 0; index < transfer.conditionCount; index++) {
-            conditionAccounts.add(new AccountKey(transfer.conditionLedgers[index], transfer.conditionAccounts[index]));
         }
     }
 
     /** Returns whether the requests were sent. */
     private boolean probeFrame(
             ClientConnection connection, QueuedFrame frame, QueuedFrame.ItemDecoder decoder, long nowNanos) {
-        var probe = new FrameProbe(
-                frame.itemCount, admission.getAllowanceRenewalCount(), nowNanos, frame.arrivalNanos + MAX_DELAY_NANOS);
+        var probe = new FrameProbe(frame.itemCount);
         frame.probe = probe;
         var requestsByLedger = new TreeMap<Integer, UnsentRequest>();
         ByteReader items = frame.createItemReader();
@@ -228,7 +138,7 @@ public final class WaitProbes {
             if (operation == null || admission.findProbeCause(operation) == null) {
                 continue;
             }
-            assignReservationId(connection, operation);
+            operation.idHigh = ReservationIds.computeHigh(connection.getToken().principalNumber(), operation.idHigh);
             probe.probedItems.set(itemIndex);
             probe.pendingCounts[itemIndex] = (byte) operation.participantCount;
             for (int index = 0; index < operation.participantCount; index++) {
@@ -241,8 +151,8 @@ public final class WaitProbes {
         // A probe that is about to be repeated must not reserve its debits on any ledger.
         boolean isSent = requestsByLedger.values().stream().noneMatch(request -> request.links.isEmpty());
         if (isSent) {
-            requestsByLedger.forEach((ledger, request) -> {
-                requests.put(request.id, new Request(probe, ledger, request.items, request.links.size()));
+            requestsByLedger.values().forEach(request -> {
+                requests.put(request.id, new Request(probe, request.items, request.links.size()));
                 request.links.forEach(link -> MessageFragments.sendMessage(link, request.message));
             });
         }
@@ -262,13 +172,7 @@ public final class WaitProbes {
                 .toList();
     }
 
-    /** A replica clears uncertain items only for one credit, because all of them may stall. */
-    private boolean coversItem(FrameProbe probe, int itemIndex, long nowNanos) {
-        return nowNanos < probe.expiryNanos
-                && probe.probedItems.get(itemIndex)
-                && (nowNanos < probe.startNanos + DEFERRED_RETRY_NANOS || !probe.isDeferred(itemIndex, nowNanos))
-                && (!probe.uncertainItems.get(itemIndex)
-                        || probe.mayWait(itemIndex)
-                        || probe.allowanceRenewalCount == admission.getAllowanceRenewalCount());
+    private static boolean coversItem(FrameProbe probe, int itemIndex, long nowNanos) {
+        return nowNanos < probe.expiryNanos && probe.probedItems.get(itemIndex);
     }
 }

@@ -25,7 +25,6 @@ import com.hexmoor.server.scheduling.ChainPublisher;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
 import com.hexmoor.server.scheduling.EvictedOperations;
-import com.hexmoor.server.scheduling.QueuePool;
 import com.hexmoor.server.scheduling.Scheduling;
 import com.hexmoor.server.scheduling.rules.IdKeys;
 import java.math.BigInteger;
@@ -92,7 +91,7 @@ public final class LedgerEngine {
         this.runtime = runtime;
         String ledgerCode = runtime.getCluster().ledgers().get(ledger);
         runner = new PlanRunner(
-                accounts, graph, new Decider(graph, recorder, history), recorder, history, probes.predictors);
+                accounts, graph, new Decider(graph, recorder, history), recorder, history, probes.predictor);
         var pipeline = new PlanPipeline(
                 runner,
                 idIndex,
@@ -150,12 +149,6 @@ public final class LedgerEngine {
 
     public long getDecidedCount() {
         return recorder.getDecidedCount();
-    }
-
-    /** Returns the heap that all operations so far would take if they and their checks had to wait. */
-    public long estimateTotalWaitingBytes() {
-        return getDecidedCount() * DependencyGraph.OPERATION_BYTES
-                + runner.getCheckCount() * (DependencyGraph.UNORDERED_LEG_BYTES + QueuePool.WAITING_ENTRY_BYTES);
     }
 
     public int getUndecidedCount() {

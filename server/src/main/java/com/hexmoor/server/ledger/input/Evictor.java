@@ -11,8 +11,11 @@ final class Evictor {
     /** Outlasts the rounds that fetch what a relay has lost, and ends before gateways take the ledger for unavailable. */
     private static final long BLOCKED_TIMEOUT_NANOS = 1_000_000_000;
 
-    /** Applies while operations are evicted already, so that the stall is known. */
-    private static final long REPEATED_TIMEOUT_NANOS = 200_000_000;
+    /** Applies while operations are evicted already, so that the stall is known, and to a graph that is cheap to evict. */
+    private static final long MIN_TIMEOUT_NANOS = 200_000_000;
+
+    /** A graph waits for outcomes for about as long as its eviction and reloading would take. */
+    private static final long TIMEOUT_NANOS_PER_OPERATION = 20_000;
 
     /** An account's record, in a file whose slots are at least a quarter in use. */
     private static final long DISK_BYTES_PER_ACCOUNT = 1024;
@@ -48,7 +51,11 @@ final class Evictor {
                 : 0;
         if (count != blockedCount) {
             blockedCount = count;
-            evictionNanos = nowNanos + (engine.hasEvicted() ? REPEATED_TIMEOUT_NANOS : BLOCKED_TIMEOUT_NANOS);
+            evictionNanos = nowNanos
+                    + Math.clamp(
+                            engine.hasEvicted() ? 0 : count * TIMEOUT_NANOS_PER_OPERATION,
+                            MIN_TIMEOUT_NANOS,
+                            BLOCKED_TIMEOUT_NANOS);
         }
         if (count > 0 && nowNanos >= evictionNanos) {
             evictionNanos = nowNanos + BLOCKED_TIMEOUT_NANOS;

@@ -50,8 +50,6 @@ public final class HeapBudget {
     private static final double SATURATED_FRACTION = 0.75;
     /** Gateways admit only so much that the node stays below this if all of it has to wait. */
     private static final double CREDIT_FRACTION = 0.8;
-    /** The minimum credit of a stalled node takes nearly all the rest, so above this no operation in flight may stall. */
-    private static final double STRICT_FRACTION = 0.88;
 
     /** Keeps admission going while a replica's backlog fills the graph. */
     private static final double MIN_CREDIT_FRACTION = 0.02;
@@ -68,8 +66,6 @@ public final class HeapBudget {
 
     /** The accounts that take the ids' heap too. More would exhaust the heap. */
     private volatile long accountLimit;
-
-    private long nodeUnsyncedBytes;
 
     public HeapBudget(NodeRuntime runtime) {
         this.runtime = runtime;
@@ -89,7 +85,6 @@ public final class HeapBudget {
                 : getNodeBytes(IDS_AND_ACCOUNTS_PERCENT) / MEAN_ACCOUNT_BYTES;
         for (int ledger : List.copyOf(shares.keySet())) {
             if (!hosted.contains(ledger)) {
-                getShare(ledger).setUnsyncedBytes(0);
                 shares.remove(ledger).releaseAccounts();
             }
         }
@@ -186,7 +181,6 @@ public final class HeapBudget {
         private volatile boolean isStalled;
         private volatile long accountCount;
         private volatile long shadowAccountCount;
-        private long unsyncedBytes;
         private boolean isLoaded;
         private boolean isRemoved;
 
@@ -244,17 +238,6 @@ public final class HeapBudget {
             return Math.clamp(getOwnBytes(UNWRITTEN_PERCENT), 128 << 10, 256 << 20);
         }
 
-        /** Records the heap of the operations whose outcomes a crash would forget, if they then had to wait. For the node thread. */
-        void setUnsyncedBytes(long byteCount) {
-            nodeUnsyncedBytes += byteCount - unsyncedBytes;
-            unsyncedBytes = byteCount;
-        }
-
-        /** Keeps the node's sum within half of its budget. Quiet replicas sync last, because a sync's cost is mostly fixed. */
-        boolean isSyncDue() {
-            return nodeUnsyncedBytes > maxGraphBytes / 2 && unsyncedBytes * shares.size() > maxGraphBytes / 2;
-        }
-
         /** Records the heap of the replica's undecided operations, and returns whether it must add no more. */
         boolean checkGraphFull(long newGraphBytes) {
             graphBytes = newGraphBytes;
@@ -286,12 +269,6 @@ public final class HeapBudget {
         /** Returns whether the node must take no more operations that would wait. */
         boolean isSaturated() {
             return hasStalledReplica() && sumShares(share -> share.graphBytes) >= maxGraphBytes * SATURATED_FRACTION;
-        }
-
-        /** Returns whether the node must also take no operation that would wait only if one in flight stalled. */
-        boolean needsStrictProbes(boolean hasRecentStall) {
-            double limitFraction = STRICT_FRACTION - (hasRecentStall ? MIN_STALLED_CREDIT_FRACTION : 0);
-            return sumShares(share -> share.graphBytes) >= maxGraphBytes * limitFraction;
         }
 
         /** Returns the replica's part of what the node has left for operations that wait. */

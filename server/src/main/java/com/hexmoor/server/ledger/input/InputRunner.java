@@ -67,9 +67,6 @@ public final class InputRunner {
     /** The input executed since the last {@link #doWork}. */
     private int turnBytes;
 
-    /** The engine's {@link LedgerEngine#estimateTotalWaitingBytes} when the last sync of the history started. */
-    private long syncedWaitingBytes;
-
     private long decidedPosition;
     private long lastProgressNanos;
     private boolean isStallSuspected;
@@ -146,17 +143,8 @@ public final class InputRunner {
         }
         memory.setStalled(nowNanos - lastProgressNanos >= STALL_NANOS);
         isStallSuspected = !memory.isStalled() && nowNanos - lastProgressNanos >= SUSPECTED_STALL_NANOS;
-        memory.setUnsyncedBytes(engine.estimateTotalWaitingBytes() - syncedWaitingBytes);
         turnBytes = 0;
         return deadline;
-    }
-
-    /**
-     * Returns whether the history needs a sync before its interval ends. A crash forgets the unsynced outcomes, and no
-     * allowance covers their operations if they then wait for a lost ledger.
-     */
-    public boolean isSyncDue() {
-        return memory.isSyncDue();
     }
 
     /** Takes a relay's balance reads. They precede any waiting slice that they do not need, which would have to be undone. */
@@ -165,11 +153,6 @@ public final class InputRunner {
         if (inbox.peek() instanceof Inbox.SliceItem) {
             balances.startDueReads();
         }
-    }
-
-    public void onSyncStarted() {
-        syncedWaitingBytes = engine.estimateTotalWaitingBytes();
-        memory.setUnsyncedBytes(0);
     }
 
     public ReplicaReport createReport(boolean available) {
@@ -209,7 +192,6 @@ public final class InputRunner {
     public void onProbeWaits(Link link, ByteReader request, long nowNanos) {
         var reply = MessageType.WAITS.startMessage().writeVarint(request.readVarint());
         var waitingItems = new BitSet();
-        var uncertainItems = new BitSet();
         var operation = new Operation();
         Predicate<Operation> mayWait = engine.getWaitProbes().startWaitProbe(nowNanos);
         while (request.hasRemaining()) {
@@ -217,31 +199,10 @@ public final class InputRunner {
             OperationCodec.decode(request.readSection(), operation);
             if (mayWait.test(operation)) {
                 waitingItems.set(itemIndex);
-            } else if (engine.getWaitProbes().predictWaitStrictly(operation, nowNanos)) {
-                uncertainItems.set(itemIndex);
             }
         }
-        reply.writeSizedBytes(waitingItems.toByteArray()).writeSizedBytes(uncertainItems.toByteArray());
-        link.send(reply.writeBoolean(needsStrictProbes(nowNanos)));
-    }
-
-    /** Handles a RELEASE_DEBITS message, after its ledger. */
-    public void onReleaseDebits(ByteReader message) {
-        while (message.hasRemaining()) {
-            engine.getWaitProbes().releaseDebit(message.readLong(), message.readLong(), message.readLong());
-        }
-    }
-
-    /** While the backlog still grows, the limits are lower, so that it stops before the probes become strict for the whole stall. */
-    private boolean needsStrictProbes(long nowNanos) {
-        // The engine samples ages, so it notices the first stall later.
-        long waitNanos = nowNanos - lastProgressNanos;
-        boolean hasRecentStall = engine.getWaitProbes().hasRecentStall()
-                || (engine.getUndecidedCount() > 0
-                        && waitNanos >= SUSPECTED_STALL_NANOS
-                        && waitNanos < 5 * STALL_NANOS);
-        return memory.needsStrictProbes(hasRecentStall)
-                || (memory.isStalled() && getCountRatio() >= (hasRecentStall ? 0.6 : 0.8));
+        reply.writeSizedBytes(waitingItems.toByteArray());
+        link.send(reply.writeSizedBytes(new byte[0]).writeBoolean(false));
     }
 
     /** Returns about how much input {@link #executeOnWorker} would execute. */

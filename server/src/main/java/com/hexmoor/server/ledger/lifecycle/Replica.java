@@ -406,12 +406,11 @@ public final class Replica implements ReplicaView {
         if (syncing || position == durablePosition) {
             return Long.MAX_VALUE;
         }
-        if (nowNanos < nextSyncNanos && !input.isSyncDue()) {
+        if (nowNanos < nextSyncNanos) {
             return nextSyncNanos;
         }
         syncing = true;
         nextSyncNanos = nowNanos + SYNC_INTERVAL_NANOS;
-        input.onSyncStarted();
         engine.markCursor();
         history.sync(() -> {
             syncing = false;

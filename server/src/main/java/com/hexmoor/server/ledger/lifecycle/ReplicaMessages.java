@@ -25,7 +25,7 @@ final class ReplicaMessages {
             case CLOSE_SNAPSHOT -> replica.snapshotServer.onCloseSnapshot(link);
             case FETCH_FILE_PIECE, FILE_PIECE -> replica.maintenance.onMessage(link, type, message);
 
-            case RELEASE_DEBITS -> replica.input.onReleaseDebits(message);
+            case RELEASE_DEBITS -> {}
             case FIND_ORIGINALS -> replica.retryServer.onFindOriginals(link, message, nowNanos);
             case FETCH_ID_INTERVALS -> replica.retryServer.onFetchIntervals(link);
             case FETCH_ID_RESULTS -> {

@@ -56,9 +56,9 @@ class WideBoundsTest {
         submitCredits(1L << 62);
         runEngine(harness, 0, 200);
 
-        assertThat(harness.engine.getWaitProbes().predictWaitStrictly(createPayment(3, 2), 0))
+        assertThat(harness.engine.getWaitProbes().startWaitProbe(2_000_000_000).test(createPayment(3, 2)))
                 .isTrue();
-        assertThat(harness.engine.getWaitProbes().predictWaitStrictly(createPayment(4, 1), 0))
+        assertThat(harness.engine.getWaitProbes().startWaitProbe(2_000_000_000).test(createPayment(4, 1)))
                 .isFalse();
     }
 

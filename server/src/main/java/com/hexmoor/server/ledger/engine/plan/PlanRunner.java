@@ -15,7 +15,6 @@ import com.hexmoor.server.messages.ReservationIds;
 import com.hexmoor.server.runtime.Padded;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
-import java.util.List;
 
 /** Executes plans whose ids are claimed, operation by operation. This is the only stage that reads accounts. */
 public final class PlanRunner extends Padded {
@@ -25,12 +24,10 @@ public final class PlanRunner extends Padded {
     private final Decider decider;
     private final OutcomeRecorder recorder;
     private final History history;
-    private final List<WaitPredictor> predictors;
+    private final WaitPredictor predictor;
 
     /** The operations of the plan from this one on have taken a fast route, and their commits are not yet recorded. */
     private int firstUnrecorded;
-
-    private long checkCount;
 
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
 
@@ -40,14 +37,14 @@ public final class PlanRunner extends Padded {
             Decider decider,
             OutcomeRecorder recorder,
             History history,
-            List<WaitPredictor> predictors) {
+            WaitPredictor predictor) {
         this.accounts = accounts;
         ordinaryChecks = new OrdinaryChecks(accounts);
         this.graph = graph;
         this.decider = decider;
         this.recorder = recorder;
         this.history = history;
-        this.predictors = predictors;
+        this.predictor = predictor;
     }
 
     /** Finishes what {@link ResultApplier#addResults} began. */
@@ -56,14 +53,8 @@ public final class PlanRunner extends Padded {
         graph.drain();
     }
 
-    /** Returns the number of checks of this ledger in all plans so far. */
-    public long getCheckCount() {
-        return checkCount;
-    }
-
     /** plan must lie in one range of the outcome hash. */
     void runPlan(Plan plan, Workspace workspace) {
-        checkCount += plan.getCheckStart(plan.operationCount);
         workspace.startExecution(plan);
         ordinaryChecks.prepareChecks(plan.checks, plan.getCheckStart(plan.operationCount));
         firstUnrecorded = 0;
@@ -88,16 +79,14 @@ public final class PlanRunner extends Padded {
         }
         recordCommits(plan, firstUnrecorded, plan.operationCount);
         graph.drain();
-        for (WaitPredictor predictor : predictors) {
-            if (predictor.hasReleasableDebits()) {
-                releaseDebits(plan, predictor);
-            }
+        if (predictor.hasReleasableDebits()) {
+            releaseDebits(plan);
         }
         workspace.finishExecution(plan);
     }
 
     /** Ends the reservations of plan's debits, which the accounts' bounds now include. */
-    private static void releaseDebits(Plan plan, WaitPredictor predictor) {
+    private void releaseDebits(Plan plan) {
         for (int operation = 0; operation < plan.operationCount; operation++) {
             int offset = Plan.ID_FIELD_COUNT * operation;
             for (int check = plan.getCheckStart(operation); check < plan.getCheckLimit(operation); check++) {

@@ -6,8 +6,6 @@ import com.hexmoor.server.scheduling.StalledAccounts;
 import com.hexmoor.server.scheduling.rules.BalanceCheck;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells admission whether an operation that is not yet sequenced could wait for a stalled one on this ledger. None of this
@@ -15,12 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A debit that it clears is executed only later, so it is reserved until then, for at most two generations. Credits are not
  * reserved, and so a check that could start to wait because of one, such as a debit that now fails, counts as waiting.
- *
- * <p>A <i>strict</i> predictor assumes that every account has a stalled operation, which may be admitted and not yet executed. It
- * therefore clears only the checks that pass without any credit that is undecided or still to come.
  */
 public final class WaitPredictor {
     private static final long GENERATION_NANOS = 500_000_000;
+
+    /** The debits of a generation's further accounts are cleared without a reservation. */
     private static final int MAX_RESERVED_ACCOUNTS = 8192;
     /** A generation's further debits stay reserved until it expires. */
     private static final int MAX_RELEASABLE_DEBITS = 8192;
@@ -32,11 +29,10 @@ public final class WaitPredictor {
         final Map<Long, Long> sumsByAccount = new HashMap<>();
         final Map<DebitKey, Long> releasableDebits = new HashMap<>();
 
-        boolean hasCapacity(long account) {
-            return sumsByAccount.size() < MAX_RESERVED_ACCOUNTS || sumsByAccount.containsKey(account);
-        }
-
         void reserveDebit(DebitKey key, long amount) {
+            if (sumsByAccount.size() >= MAX_RESERVED_ACCOUNTS && !sumsByAccount.containsKey(key.account)) {
+                return;
+            }
             sumsByAccount.merge(key.account, amount, WaitPredictor::addSaturating);
             if (releasableDebits.size() < MAX_RELEASABLE_DEBITS) {
                 releasableDebits.merge(key, amount, WaitPredictor::addSaturating);
@@ -61,8 +57,7 @@ public final class WaitPredictor {
     private final int ledger;
     private final Accounts accounts;
 
-    /** Null in a strict predictor. */
-    private final @Nullable StalledAccounts stalledAccounts;
+    private final StalledAccounts stalledAccounts;
 
     private final BalanceCheck rule = new BalanceCheck();
     /** The debits of the current operation, by account. */
@@ -72,7 +67,7 @@ public final class WaitPredictor {
     private Reservations previouslyReserved = new Reservations();
     private long generation;
 
-    public WaitPredictor(int ledger, Accounts accounts, @Nullable StalledAccounts stalledAccounts) {
+    public WaitPredictor(int ledger, Accounts accounts, StalledAccounts stalledAccounts) {
         this.ledger = ledger;
         this.accounts = accounts;
         this.stalledAccounts = stalledAccounts;
@@ -103,9 +98,7 @@ public final class WaitPredictor {
         if (operation.resolvesHold()) {
             return false;
         }
-        if (stalledAccounts == null && hasMissingAccount(operation)) {
-            return true;
-        }
+
         if (operation.updatesAccount()) {
             long slot = findUndecidedSlot(operation.ledger, operation.account);
             return slot >= 0
@@ -113,22 +106,6 @@ public final class WaitPredictor {
                             operation.account, slot, rule.setForUpdate(accounts.table.getState(slot), operation.state));
         }
         return operation.checksBalances() && (hasWaitingCondition(operation) || !tryReserveLegs(operation));
-    }
-
-    /** The account's opening, and an operation on it that will stall, may be in flight. */
-    private boolean hasMissingAccount(Operation operation) {
-        if (operation.updatesAccount()) {
-            return isMissing(operation.ledger, operation.account);
-        }
-        return IntStream.range(0, operation.legCount)
-                        .anyMatch(leg -> isMissing(operation.legLedgers[leg], operation.legAccounts[leg]))
-                || IntStream.range(0, operation.conditionCount)
-                        .anyMatch(index ->
-                                isMissing(operation.conditionLedgers[index], operation.conditionAccounts[index]));
-    }
-
-    private boolean isMissing(int accountLedger, long account) {
-        return accountLedger == ledger && accounts.table.find(account) < 0;
     }
 
     private boolean hasWaitingCondition(Operation transfer) {
@@ -168,8 +145,7 @@ public final class WaitPredictor {
                     accounts.table.getState(slot),
                     amount,
                     transfer.overridesState);
-            boolean isFull = amount < 0 && !reserved.hasCapacity(account);
-            if (isFull || mayWait(account, slot, rule)) {
+            if (mayWait(account, slot, rule)) {
                 return false;
             }
         }
@@ -192,8 +168,7 @@ public final class WaitPredictor {
     private long findUndecidedSlot(int accountLedger, long account) {
         long slot = accountLedger == ledger ? accounts.table.find(account) : -1;
         return slot >= 0
-                        && (stalledAccounts == null
-                                || stalledAccounts.mayBeStalled(accounts.getTag(account, slot))
+                        && (stalledAccounts.mayBeStalled(accounts.getTag(account, slot))
                                 || accounts.hasEvictedEntries(account))
                 ? slot
                 : -1;
@@ -204,7 +179,7 @@ public final class WaitPredictor {
         AccountQueue queue = accounts.sums.findQueue(tag);
         if (check.minimum > check.maximum) {
             // The account's state fails the check, unless an undecided update changes it.
-            return stalledAccounts == null || (queue != null && queue.hasUndecidedUpdate());
+            return queue != null && queue.hasUndecidedUpdate();
         }
         long read = queue == null
                 ? accounts.sums.evaluate(tag, accounts.table.getBalance(slot), check.minimum, check.maximum, check.code)
