@@ -5,10 +5,13 @@ import com.hexmoor.server.cluster.LedgerPlacement;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.process.ClassArchive;
 import com.hexmoor.server.process.HeapPrefaulter;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Chooses a node's JVM options from its role and from the nodes that share its machine; see journal/jvm-settings.md. */
 final class JvmOptions {
@@ -23,6 +26,9 @@ final class JvmOptions {
 
     /** The same in a local cluster, where a page becomes resident only when it is first used. */
     private static final double LOCAL_INITIAL_MEMORY_FRACTION = 0.15;
+
+    /** The JVM that writes a class archive takes about 300 MiB beside the node. */
+    private static final long MIN_CLASS_ARCHIVE_MEMORY_BYTES = 2048 * MEBIBYTE;
 
     private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
@@ -50,12 +56,19 @@ final class JvmOptions {
                 cluster, system.getTotalMemorySize(), Runtime.getRuntime().availableProcessors());
     }
 
+    /** Also returns the options of a {@link ClassArchive}, if node has the memory for the JVM that writes it. */
+    List<String> listOptions(NodeConfig node, Path dataDirectory, List<String> userOptions) {
+        var options = new ArrayList<>(listOptions(node));
+        if (!node.isLoopback() && memoryBytes * computeShare(node) >= MIN_CLASS_ARCHIVE_MEMORY_BYTES) {
+            options.addAll(ClassArchive.listOptions(
+                    dataDirectory,
+                    Stream.concat(options.stream(), userOptions.stream()).toList()));
+        }
+        return options;
+    }
+
     List<String> listOptions(NodeConfig node) {
-        double totalWeight = cluster.findActiveNodes().stream()
-                .filter(other -> other.host().equals(node.host()))
-                .mapToDouble(this::estimateWeight)
-                .sum();
-        double share = estimateWeight(node) / totalWeight;
+        double share = computeShare(node);
         boolean isDedicated = share > 0.999;
         long heapMebibytes =
                 cluster.settings().getLong(SettingKeys.HEAP_MEBIBYTES, selectHeapBytes(node, share) / MEBIBYTE);
@@ -75,13 +88,18 @@ final class JvmOptions {
                 "-XX:SweeperThreshold=75",
                 // Less inlining saves compilation, which a cold node takes from its transfers.
                 "-XX:InlineSmallCode=1000"));
-        options.addAll(selectCollector(node, heapMebibytes, initialMebibytes, reservesHeap));
+        // Every client sees a pause of a gateway or of the leader.
+        boolean usesZgc = !node.role().hostsReplicas() && node.role() != Role.RELAY && coreCount > 1;
+        options.addAll(
+                usesZgc
+                        ? listZgcOptions(heapMebibytes, reservesHeap ? initialMebibytes : 0, isDedicated)
+                        : listSerialOptions(node, heapMebibytes, initialMebibytes, reservesHeap));
         if (IS_LINUX) {
             options.add("-XX:+UseTransparentHugePages");
             // ZGC warns in the node's log if shared memory has no huge pages.
             options.add("-Xlog:pagesize=off");
             options.add("-Xlog:pagesize=off:stderr");
-            options.add("-D" + HeapPrefaulter.PROPERTY + "=" + reservesHeap);
+            options.add("-D" + HeapPrefaulter.PROPERTY + "=" + (reservesHeap && !(usesZgc && isDedicated)));
         }
         if (node.isLoopback()) {
             // The nodes of a local cluster all compile at once, with no warm-up. Code that runs once a turn waits, so
@@ -91,8 +109,9 @@ final class JvmOptions {
                     "-XX:Tier4MinInvocationThreshold=2000",
                     "-XX:Tier4CompileThreshold=40000"));
         }
-        if (selectCoreCount(node, share) == 1 || node.isLoopback()) {
-            // This saves as much again, but costs 3% of a replica's peak, so a node with a spare core does without.
+        if (selectCoreCount(node, share) <= 2 || node.isLoopback()) {
+            // This saves a quarter, but costs 3% of a replica's peak, so a node with a core for the compiler does
+            // without.
             options.add("-XX:FreqInlineSize=100");
         }
         if (!isDedicated) {
@@ -101,18 +120,36 @@ final class JvmOptions {
         return options;
     }
 
-    private List<String> selectCollector(
-            NodeConfig node, long heapMebibytes, long initialMebibytes, boolean reservesHeap) {
-        if (!node.role().hostsReplicas() && node.role() != Role.RELAY && coreCount > 1) {
-            // Every client sees a pause of a gateway or of the leader. The first touch of a page is a pause too.
-            long workingMebibytes =
-                    Math.min(heapMebibytes, reservesHeap ? Math.clamp(initialMebibytes, 256, 1024) : 256);
-            return List.of(
-                    "-XX:+UseZGC",
-                    "-Xms" + workingMebibytes + "m",
-                    // A collection starts near this size, and allocates beyond it while it runs.
-                    "-XX:SoftMaxHeapSize=" + Math.min(heapMebibytes, 768) + "m");
+    private double computeShare(NodeConfig node) {
+        double totalWeight = cluster.findActiveNodes().stream()
+                .filter(other -> other.host().equals(node.host()))
+                .mapToDouble(this::estimateWeight)
+                .sum();
+        return estimateWeight(node) / totalWeight;
+    }
+
+    private static List<String> listZgcOptions(long heapMebibytes, long reservedMebibytes, boolean isDedicated) {
+        // The first touch of a page is a pause too.
+        long workingMebibytes = Math.min(heapMebibytes, Math.clamp(reservedMebibytes, 256, 1024));
+        var options = new ArrayList<>(List.of(
+                "-XX:+UseZGC",
+                // A collection starts near this size, and allocates beyond it while it runs.
+                "-XX:SoftMaxHeapSize=" + Math.min(heapMebibytes, 768) + "m"));
+        if (isDedicated) {
+            // A machine that is shared needs the heap to shrink after a burst, and only -Xms limits that.
+            options.addAll(List.of(
+                    "-Xms" + Math.min(heapMebibytes, 32) + "m",
+                    "-XX:-ZUncommit",
+                    "-D" + HeapPrefaulter.GROWTH_PROPERTY + "="
+                            + Math.min(workingMebibytes, heapMebibytes / 2) * MEBIBYTE));
+        } else {
+            options.add("-Xms" + workingMebibytes + "m");
         }
+        return options;
+    }
+
+    private static List<String> listSerialOptions(
+            NodeConfig node, long heapMebibytes, long initialMebibytes, boolean reservesHeap) {
         // Barriers make the dependency graph twice as slow under G1 and ZGC, and the other zones answer during a pause.
         // A relay's backlog is short-lived objects, which each collection copies, so its collections must be rare.
         long youngMebibytes = node.role() == Role.RELAY && reservesHeap

@@ -54,7 +54,8 @@ public final class NodeCommand implements Callable<Integer> {
             ClusterConfig stored = ClusterToml.read(files.getClusterFile());
             ClusterConfig cluster = stored.withSettings(stored.settings().withOverrides(settings));
             try {
-                List<String> options = JvmOptions.createForThisMachine(cluster).listOptions(cluster.getNode(nodeId));
+                List<String> options = JvmOptions.createForThisMachine(cluster)
+                        .listOptions(cluster.getNode(nodeId), dataDirectory, NodeLauncher.listUserOptions());
                 command.commandLine().getOut().println(String.join(" ", options));
             } catch (RemovedNodeException _) {
                 // The launcher then starts the node without options, and it logs its removal and exits 0.

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Builds the command line of a node's JVM. */
@@ -26,13 +27,18 @@ final class NodeLauncher {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ACCESS_OPTIONS);
         command.addAll(jvmOptions);
-        Pattern.compile("\\S+")
-                .matcher(System.getenv().getOrDefault("HEXMOOR_JAVA_OPTIONS", ""))
-                .results()
-                .forEach(option -> command.add(option.group()));
+        command.addAll(listUserOptions());
         command.add(LocalNodeMain.class.getName());
         command.addAll(arguments);
         return command;
+    }
+
+    static List<String> listUserOptions() {
+        return Pattern.compile("\\S+")
+                .matcher(System.getenv().getOrDefault("HEXMOOR_JAVA_OPTIONS", ""))
+                .results()
+                .map(MatchResult::group)
+                .toList();
     }
 
     /** The class path is in the environment, because ProcessHandle reads only the first page of a command line. */

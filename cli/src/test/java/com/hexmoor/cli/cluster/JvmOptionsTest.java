@@ -7,10 +7,12 @@ import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Settings;
 import com.hexmoor.server.cluster.Topology;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class JvmOptionsTest {
     private static final long GIBIBYTE = 1 << 30;
@@ -30,9 +32,7 @@ class JvmOptionsTest {
 
     @Test
     void aDedicatedMachineKeepsMemoryForThePageCache() {
-        ClusterConfig spread = local.withNodes(local.nodes().stream()
-                .map(node -> node.withAddress(node.id(), 7400))
-                .toList());
+        ClusterConfig spread = createDedicatedCluster();
         List<String> options = new JvmOptions(spread, 4 * GIBIBYTE, 1).listOptions(spread.getNode("ledger-isk-0"));
         assertThat(parseHeapMebibytes(options)).isBetween(2400, 2500);
         assertThat(options).noneMatch(option -> option.contains("ActiveProcessorCount"));
@@ -40,9 +40,7 @@ class JvmOptionsTest {
 
     @Test
     void aLedgerNodesHeapFollowsALargeMachine() {
-        ClusterConfig spread = local.withNodes(local.nodes().stream()
-                .map(node -> node.withAddress(node.id(), 7400))
-                .toList());
+        ClusterConfig spread = createDedicatedCluster();
         var node = spread.getNode("ledger-usd-0");
         assertThat(parseHeapMebibytes(new JvmOptions(spread, 55 * GIBIBYTE, 8).listOptions(node)))
                 .isEqualTo(30 * 1024);
@@ -62,6 +60,32 @@ class JvmOptionsTest {
         assertThat(new JvmOptions(spread, 32 * GIBIBYTE, 8)
                         .listOptions(spread.findNodes(Role.LEDGER).getFirst()))
                 .contains("-Xmx24576m", "-Xms19660m");
+    }
+
+    @Test
+    void aDedicatedSequencerCommitsItsHeapAfterItsJvmHasStarted() {
+        ClusterConfig spread = createDedicatedCluster();
+        assertThat(new JvmOptions(spread, 8 * GIBIBYTE, 2).listOptions(spread.getNode("sequencer-0")))
+                .contains("-XX:+UseZGC", "-Xms32m", "-XX:-ZUncommit", "-Dhexmoor.heapGrowthBytes=" + GIBIBYTE);
+    }
+
+    @Test
+    void onlyANodeWithSpareMemoryOutsideALocalClusterRecordsItsClasses(@TempDir Path directory) {
+        assertThat(recordsClasses(createDedicatedCluster(), 8, directory)).isTrue();
+        assertThat(recordsClasses(createDedicatedCluster(), 1, directory)).isFalse();
+        assertThat(recordsClasses(local, 1024, directory)).isFalse();
+    }
+
+    private static boolean recordsClasses(ClusterConfig cluster, int memoryGibibytes, Path directory) {
+        return new JvmOptions(cluster, memoryGibibytes * GIBIBYTE, 2)
+                .listOptions(cluster.getNode("relay-0"), directory, List.of()).stream()
+                        .anyMatch(option -> option.startsWith("-XX:DumpLoadedClassList="));
+    }
+
+    private ClusterConfig createDedicatedCluster() {
+        return local.withNodes(local.nodes().stream()
+                .map(node -> node.withAddress(node.id(), 7400))
+                .toList());
     }
 
     private static int parseHeapMebibytes(List<String> options) {

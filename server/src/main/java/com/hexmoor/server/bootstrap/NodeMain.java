@@ -7,6 +7,7 @@ import com.hexmoor.server.cluster.ClusterToml;
 import com.hexmoor.server.cluster.ClusterValidator;
 import com.hexmoor.server.cluster.RemovedNodeException;
 import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.process.ClassArchive;
 import com.hexmoor.server.process.EventLog;
 import com.hexmoor.server.process.HeapPrefaulter;
 import com.hexmoor.server.process.Signals;
@@ -123,6 +124,7 @@ public final class NodeMain {
         var log = new EventLog(nodeId, Level.valueOf(level.toUpperCase(Locale.ROOT)), System.err);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(log, failure));
         HeapPrefaulter.startIfEnabled();
+        ClassArchive.updateIfEnabled(log);
         NodeProcess process;
         try {
             process = new NodeProcess(

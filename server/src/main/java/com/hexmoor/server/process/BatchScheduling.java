@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandle;
  */
 final class BatchScheduling {
     private static final int SCHED_BATCH = 3;
+    private static final int SCHED_IDLE = 5;
     private static final int CALLING_THREAD = 0;
     /** About a fifth of the normal weight. The node thread stops when background work is far behind, so none starves. */
     private static final int NICE_INCREMENT = 7;
@@ -33,11 +34,20 @@ final class BatchScheduling {
 
     /** Leaves the thread's policy as it is if the system lacks or refuses this one. */
     static void applyToCurrentThread() {
+        applyPolicy(SCHED_BATCH);
+    }
+
+    /** Lets the calling thread run only on an idle core, so it must hold no lock that another thread needs. */
+    static void applyIdlePolicy() {
+        applyPolicy(SCHED_IDLE);
+    }
+
+    private static void applyPolicy(int policy) {
         if (!IS_LINUX) {
             return;
         }
         try (Arena arena = Arena.ofConfined()) {
-            int _ = (int) Functions.SET_SCHEDULER.invokeExact(CALLING_THREAD, SCHED_BATCH, arena.allocate(JAVA_INT));
+            int _ = (int) Functions.SET_SCHEDULER.invokeExact(CALLING_THREAD, policy, arena.allocate(JAVA_INT));
             int _ = (int) Functions.NICE.invokeExact(NICE_INCREMENT);
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call sched_setscheduler or nice", failure);

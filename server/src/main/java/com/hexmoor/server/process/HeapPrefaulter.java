@@ -6,8 +6,10 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,6 +22,12 @@ import java.util.regex.Pattern;
 public final class HeapPrefaulter {
     /** The launcher sets this system property on Linux, for a node that reserves its initial heap, which is one mapping. */
     public static final String PROPERTY = "hexmoor.prefaultHeap";
+
+    /** The launcher sets this system property instead, in bytes, for a ZGC heap that starts small and never shrinks. */
+    public static final String GROWTH_PROPERTY = "hexmoor.heapGrowthBytes";
+
+    /** With its header, such an array fills 8 MiB, which ZGC allocates by itself and never copies. */
+    private static final int GROWTH_STEP_BYTES = (8 << 20) - 64;
 
     private static final Pattern ANONYMOUS_OR_ZGC_MAPPING =
             Pattern.compile("(\\p{XDigit}+)-(\\p{XDigit}+) (?:rw-p 0+ 00:00 0\\s*|(rw-s .* /memfd:java_heap.*))");
@@ -36,6 +44,10 @@ public final class HeapPrefaulter {
     private HeapPrefaulter() {}
 
     public static void startIfEnabled() throws IOException {
+        long growthBytes = Long.getLong(GROWTH_PROPERTY, 0);
+        if (growthBytes > 0) {
+            Thread.ofPlatform().daemon().name("heap-prefault").start(() -> growHeap(growthBytes));
+        }
         if (!Boolean.getBoolean(PROPERTY)) {
             return;
         }
@@ -49,6 +61,15 @@ public final class HeapPrefaulter {
                     return;
                 }
             }
+        }
+    }
+
+    /** ZGC commits its initial heap before the first class loads, which takes up to 3 s a gigabyte. This overlaps with the start. */
+    private static void growHeap(long targetBytes) {
+        // The references are soft, so that these arrays never cause an OutOfMemoryError.
+        var arrays = new ArrayList<SoftReference<byte[]>>();
+        while (Runtime.getRuntime().totalMemory() < targetBytes && arrays.size() < targetBytes / GROWTH_STEP_BYTES) {
+            arrays.add(new SoftReference<>(new byte[GROWTH_STEP_BYTES]));
         }
     }
 
