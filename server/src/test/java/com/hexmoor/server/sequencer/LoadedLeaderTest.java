@@ -15,7 +15,7 @@ class LoadedLeaderTest {
     private final int leader = group.findLeader();
 
     @Test
-    void queueingThatTheLoadExplainsCausesNoHandover() {
+    void queueingAtTheStartOfALoadCausesNoHandover() {
         warmUpLeader();
         setLeaderLatency(7);
         runLoad(300);
