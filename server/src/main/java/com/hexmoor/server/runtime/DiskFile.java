@@ -12,8 +12,8 @@ public interface DiskFile extends AutoCloseable {
     int read(long fileOffset, byte[] target, int offset, int length);
 
     /**
-     * Reads up to 4 KiB of a file that no longer changes if they are in the page cache, and otherwise returns false. While nearly all
-     * of a file is cached, only some calls check that, so another may wait for the disk.
+     * Reads up to 16 KiB that no longer change if they are in the page cache, and otherwise returns false. While nearly all of a
+     * file is cached, only some reads of up to 1 KiB check that, so another may wait for the disk.
      */
     default boolean tryReadCached(long fileOffset, byte[] target, int length) {
         return false;

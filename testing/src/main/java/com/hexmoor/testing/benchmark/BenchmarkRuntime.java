@@ -1,5 +1,6 @@
 package com.hexmoor.testing.benchmark;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
@@ -23,6 +24,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongUnaryOperator;
@@ -50,6 +52,34 @@ public final class BenchmarkRuntime implements NodeRuntime {
         public void close() {}
     }
 
+    /** Stands for a sibling with the same state, by returning each message to this node. */
+    private final class LoopbackLink implements Link {
+        @Override
+        public int getPeer() {
+            return sibling.index();
+        }
+
+        @Override
+        public void send(byte[] bytes, int offset, int length) {
+            var message = new ByteReader(Arrays.copyOfRange(bytes, offset, offset + length));
+            postCompletion(() -> onSiblingMessage.accept(this, message));
+        }
+
+        @Override
+        public long getQueuedBytes() {
+            return 0;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return true;
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private final NodeConfig sibling = new NodeConfig(2, "ledger-1", Role.LEDGER, 1, "localhost", 0, 0, 0, List.of(0));
     private final NodeConfig self = new NodeConfig(0, "ledger-0", Role.LEDGER, 0, "localhost", 0, 0, 0, List.of(0));
     private final Thread nodeThread = Thread.currentThread();
     private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
@@ -58,14 +88,20 @@ public final class BenchmarkRuntime implements NodeRuntime {
     private final ClusterConfig cluster;
     private final Disk disk;
     private final WorkerPool workers;
+    private BiConsumer<Link, ByteReader> onSiblingMessage = (_, _) -> {};
 
     public BenchmarkRuntime(Path directory, int workerCount, Map<String, String> settings) throws IOException {
         // A replica selects a sequencer to catch up from, though it never connects here.
         var sequencer = new NodeConfig(1, "sequencer-0", Role.SEQUENCER, 0, "localhost", 0, 0, 0, List.of());
-        cluster =
-                new ClusterConfig(new UUID(0, 1), List.of("USD"), List.of(self, sequencer), "", new Settings(settings));
+        cluster = new ClusterConfig(
+                new UUID(0, 1), List.of("USD"), List.of(self, sequencer, sibling), "", new Settings(settings));
         disk = new DataDirectory(directory, new UUID(0, 1), "ledger-0", this::postFailure);
         workers = new ThreadedWorkerPool(workerCount);
+    }
+
+    /** Passes the messages for the sibling, and the replies to them, to listener on the node thread. */
+    public void setSiblingListener(BiConsumer<Link, ByteReader> listener) {
+        onSiblingMessage = listener;
     }
 
     /** Runs the completions of finished background tasks, and rethrows their exceptions. */
@@ -126,10 +162,10 @@ public final class BenchmarkRuntime implements NodeRuntime {
         return random;
     }
 
-    /** A replica asks its peers whenever a slow machine leaves an operation undecided for 300 ms. No peer is reachable. */
+    /** A replica asks its peers whenever a slow machine leaves an operation undecided for 300 ms. No peer answers that. */
     @Override
     public Link connect(int peer) {
-        return new ClosedLink(peer);
+        return peer == sibling.index() ? new LoopbackLink() : new ClosedLink(peer);
     }
 
     @Override

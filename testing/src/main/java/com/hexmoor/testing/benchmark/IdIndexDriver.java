@@ -139,7 +139,7 @@ final class IdIndexDriver implements IdRecords, IdCheckListener {
     private void resolveClaim(long position, long firstPosition, long claimResult) {
         IdKey key = createKey(firstPosition);
         // A retry's position is out of order, so it must not meet the searches of the fresh ids.
-        if (position == firstPosition && index.isKnownUnused(key, position, claimResult)) {
+        if (position == firstPosition && index.searchWithoutWaiting(key, position, claimResult) == IdIndex.FRESH) {
             index.claimFresh(key, position);
         } else {
             pendingCount++;

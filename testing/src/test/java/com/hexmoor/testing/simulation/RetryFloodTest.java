@@ -15,6 +15,7 @@ import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.RetryProtocol;
 import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedDisk.PageCache;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.server.simulation.SimulatedNetwork;
 import java.util.ArrayList;
@@ -141,9 +142,12 @@ class RetryFloodTest {
         requireFreshCommit(200 * MILLISECOND);
     }
 
-    /** No connection counts as resending, so every retry is sequenced. The first ones enable the searches. */
+    /** No connection counts as resending, so every retry is sequenced. The first ones miss the page cache, and enable the searches. */
     private void startSequencedFlood() {
         startCluster("4096");
+        cluster.context
+                .findMachines(node -> node.ledgers().contains(0))
+                .forEach(machine -> machine.getDisk().setPageCache(PageCache.EMPTY));
         submitRetries();
         requireDuplicates(RETRY_COUNT);
     }

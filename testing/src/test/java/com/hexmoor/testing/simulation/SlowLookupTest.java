@@ -8,6 +8,7 @@ import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedDisk.PageCache;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ class SlowLookupTest {
         cluster.workload.submitOperations(client, original);
         scheduler.runFor(3 * SECOND);
         SimulatedMachine replica = cluster.getMachine("ledger-usd-1");
+        replica.getDisk().setPageCache(PageCache.EMPTY);
         replica.getRunningProcess().delayTasks("id-check", 600 * SECOND);
 
         cluster.workload.submitOperations(client, original);
@@ -68,6 +70,7 @@ class SlowLookupTest {
                 .map(Call::getOperation)
                 .toList();
         SimulatedMachine standby = cluster.started.getMachine("standby-0");
+        standby.getDisk().setPageCache(PageCache.EMPTY);
         standby.getRunningProcess().delayTasks("id-check", 600 * SECOND);
         var freshCalls = new ArrayList<Call>();
 

@@ -50,6 +50,23 @@ final class BlockReader {
         }
     }
 
+    /** Like {@link #loadBlock}, but returns false if that could wait for the disk or report damage. */
+    boolean tryLoadCachedBlock(SegmentStore store, LateOutcomes lateOutcomes, long position) {
+        discardBuffer();
+        try (Segment segment = store.findOpenSegment(position)) {
+            if (segment == null || !segment.tryReadCachedBlock(segment.index().findBlock(position), buffer)) {
+                return false;
+            }
+        } catch (CorruptDataException damage) {
+            return false;
+        }
+        Segment.decodeBlock(unreadBlocks.wrap(buffer.getArray(), 0, buffer.getLength()), block);
+        if (!block.isDecided()) {
+            lateOutcomes.applyTo(block);
+        }
+        return !hasForeignRecord(store.ledger);
+    }
+
     boolean hasBufferedBlock() {
         return unreadBlocks.hasRemaining();
     }
@@ -61,16 +78,23 @@ final class BlockReader {
 
     /** Two ledgers that share most of their transfers can have blocks and segments with equal positions and sizes. */
     private void verifyLedger(SegmentStore store, long position) {
-        int ledger = store.ledger;
+        if (hasForeignRecord(store.ledger)) {
+            var damage =
+                    new CorruptDataException("the history has another ledger's record at position=" + record.position);
+            block.clear();
+            discardBuffer();
+            throw store.classifyDamage(store.findSegment(position), damage);
+        }
+    }
+
+    /** Returns whether an operation in the block does not name ledger, and loads the first such one into record. */
+    private boolean hasForeignRecord(int ledger) {
         for (int index = 0; ledger != SegmentStore.ANY_LEDGER && index < block.getCount(); index++) {
             if (!block.startsWithLedger(index, ledger) && !namesLedger(index, ledger)) {
-                var damage = new CorruptDataException(
-                        "the history has another ledger's record at position=" + record.position);
-                block.clear();
-                discardBuffer();
-                throw store.classifyDamage(store.findSegment(position), damage);
+                return true;
             }
         }
+        return false;
     }
 
     private boolean namesLedger(int index, int ledger) {

@@ -270,6 +270,20 @@ public final class History {
     }
 
     /**
+     * Like {@link #read} for a record that is not in memory, but it never waits for the disk. Returns false unless the record is intact, its
+     * segment is open and its block is in the page cache.
+     */
+    public boolean tryReadCached(long position, HistoryRecord into) {
+        BlockReader reader = into.getBlockReader();
+        if (position <= getLocalPosition() || !reader.tryLoadCachedBlock(store, tail.lateOutcomes, position)) {
+            return false;
+        }
+        reader.block.loadRecord(reader.block.findIndex(position), into);
+        into.outcome = tail.unverifiedOutcomes.maskOutcome(position, into.outcome);
+        return into.position == position;
+    }
+
+    /**
      * Loads each record in (afterPosition, throughPosition] into record, like {@link #read}, and passes it to visitor. The range must
      * be {@link #isInMemory in memory}. Returns false as soon as visitor does.
      */
@@ -290,8 +304,7 @@ public final class History {
             tail.blocks.read(position, into);
             return;
         }
-        BlockReader reader = into.blockReader == null ? new BlockReader() : into.blockReader;
-        into.blockReader = reader;
+        BlockReader reader = into.getBlockReader();
         reader.discardBuffer();
         readLocally(position, () -> reader.loadBlock(store, tail.lateOutcomes, position));
         reader.block.loadRecord(reader.block.findIndex(position), into);

@@ -56,8 +56,7 @@ public final class HistoryRecord {
     public int payloadLength;
 
     /** The buffer of {@link History#read}, which is kept here because each calling thread has its own record. */
-    @Nullable
-    BlockReader blockReader;
+    private @Nullable BlockReader blockReader;
 
     private boolean isMark;
 
@@ -133,6 +132,11 @@ public final class HistoryRecord {
         payloadOffset = offset + HEADER_BYTES;
         payloadLength = length - HEADER_BYTES;
         return offset + length;
+    }
+
+    BlockReader getBlockReader() {
+        blockReader = blockReader == null ? new BlockReader() : blockReader;
+        return blockReader;
     }
 
     void loadPositionAndTime(byte[] source, int offset) {

@@ -89,13 +89,29 @@ record Segment(long number, long afterPosition, SharedFile shared, SegmentIndex 
         }
         out.clear().reserve((int) (index.getOffset(endBlock) - startOffset));
         ChecksummedBlock.readFully(shared.file, shared.path, startOffset, out.getArray(), out.getLength());
+        verifyReadBlocks(firstBlock, endBlock, out);
+        return endBlock;
+    }
+
+    /** Like {@link #readBlocks} for one block, but returns false unless it is in the page cache. */
+    boolean tryReadCachedBlock(int block, ByteWriter out) {
+        long offset = index.getOffset(block);
+        out.clear().reserve((int) (index.getOffset(block + 1) - offset));
+        if (!shared.file.tryReadCached(offset, out.getArray(), out.getLength())) {
+            return false;
+        }
+        verifyReadBlocks(block, block + 1, out);
+        return true;
+    }
+
+    private void verifyReadBlocks(int firstBlock, int endBlock, ByteWriter out) {
+        long startOffset = index.getOffset(firstBlock);
         for (int block = firstBlock; block < endBlock; block++) {
             long offset = index.getOffset(block);
             int blockBytes = (int) (index.getOffset(block + 1) - offset);
             ChecksummedBlock.verify(out.getArray(), (int) (offset - startOffset), blockBytes, shared.path, offset);
             checkPositions(new ByteReader().wrap(out.getArray(), (int) (offset - startOffset), blockBytes), block);
         }
-        return endBlock;
     }
 
     /** A block of another file passes its checksum if it had the same offset there. */

@@ -203,6 +203,17 @@ final class SegmentStore {
         return catalog.findFirst(fromNumber, toNumber, range -> range.lastPosition() >= position);
     }
 
+    /** Returns a reference to the segment that contains position, or null if finding or opening it could block. */
+    synchronized @Nullable Segment findOpenSegment(long position) {
+        if (active != null && active.contains(position)) {
+            return active.retain();
+        }
+        Map.Entry<Long, Segment> entry = cachedByAfterPosition.lowerEntry(position);
+        // The second lookup marks the segment as recently used.
+        Segment cached = entry == null ? null : cache.get(entry.getValue().number());
+        return cached != null && cached.contains(position) ? cached.retain() : null;
+    }
+
     /** Calls reader with a reference to the segment, which is valid during the call. */
     <T> T readSegment(long number, Function<Segment, T> reader) {
         return classifyFailures(number, () -> {

@@ -53,6 +53,7 @@ final class ColdCheckRunner {
             ClaimDigests digests,
             IdDirectory directory,
             SealedFiles sealedFiles,
+            RetriedPartitions retriedPartitions,
             @Nullable IdArchive archive,
             IdLimits limits) {
         this.runtime = runtime;
@@ -67,18 +68,18 @@ final class ColdCheckRunner {
                 Policy.LOCAL,
                 "id-check",
                 sharedQueues.searchBudget,
-                () -> new ColdSearch(directory, sealedFiles, summaries, null, 0));
+                () -> new ColdSearch(directory, sealedFiles, retriedPartitions, summaries, null, 0));
         retries = createPool(
                 Policy.RETRIES,
                 "id-retry",
                 sharedQueues.retryBudget,
-                () -> new ColdSearch(directory, sealedFiles, summaries, null, 0));
+                () -> new ColdSearch(directory, sealedFiles, retriedPartitions, summaries, null, 0));
         int maxRangePageCount = Math.clamp(runtime.getMemoryBytes() >> 21, 16, 1024);
         archived = createPool(
                 Policy.ARCHIVE,
                 "id-archive-check",
                 sharedQueues.archiveBudget,
-                () -> new ColdSearch(directory, sealedFiles, summaries, archive, maxRangePageCount));
+                () -> new ColdSearch(directory, sealedFiles, retriedPartitions, summaries, archive, maxRangePageCount));
         cache = new LookupCache(getMaxCacheBytes());
     }
 

@@ -24,6 +24,7 @@ final class ColdSearch {
 
     private final IdDirectory directory;
     private final SealedFiles sealedFiles;
+    private final RetriedPartitions retriedPartitions;
     private final LruCache<IdSummary> summaries;
     private final @Nullable IdArchive archive;
 
@@ -36,12 +37,14 @@ final class ColdSearch {
     ColdSearch(
             IdDirectory directory,
             SealedFiles sealedFiles,
+            RetriedPartitions retriedPartitions,
             LruCache<IdSummary> summaries,
             @Nullable IdArchive archive,
             int maxRangePageCount) {
         this.maxRangePageCount = Math.max(2, maxRangePageCount);
         this.directory = directory;
         this.sealedFiles = sealedFiles;
+        this.retriedPartitions = retriedPartitions;
         this.summaries = summaries;
         this.archive = archive;
     }
@@ -121,7 +124,7 @@ final class ColdSearch {
                     searchSummary(loaded, covered);
                 }
             } else {
-                isSearched = searchPartition(child.name(), layout, covered);
+                isSearched = searchPartition(child, layout, covered);
             }
             if (!isSearched) {
                 for (ColdCheck check : covered) {
@@ -134,12 +137,16 @@ final class ColdSearch {
     }
 
     /** Returns false if the partition is unavailable. */
-    private boolean searchPartition(SealedName name, IdLayout layout, List<ColdCheck> checks) {
+    private boolean searchPartition(IdSummary.Child partition, IdLayout layout, List<ColdCheck> checks) {
+        SealedName name = partition.name();
         sealedReadCounts.merge(name, checks.size(), Integer::sum);
         IdFile file = openLocalCopy(name);
         if (file != null) {
             try {
                 searchFile(file, layout, checks);
+                if (checks.stream().anyMatch(check -> check.isUrgent() && check.hasCandidates())) {
+                    retriedPartitions.addPartition(new IdRun(file, layout), partition.intervals());
+                }
                 return true;
             } finally {
                 file.release();

@@ -79,6 +79,7 @@ public final class IdIndex {
     private final IdFilterRebuilder rebuilder;
     private final ColdCheckRunner runner;
     private final ColdChecks checks;
+    private final RetriedPartitions retriedPartitions = new RetriedPartitions();
     private final CachedSearch cachedSearch;
     private final ReadAheadChecks readAhead;
     private final @Nullable IdArchiveMonitor monitor;
@@ -156,9 +157,18 @@ public final class IdIndex {
         rebuilder = new IdFilterRebuilder(directory.queue, filter, tiers, buffers, jobs);
         digests = new ClaimDigests(runtime, directory);
         runner = new ColdCheckRunner(
-                runtime, ledger, checkQueues, records, digests, directory, sealedFiles, archive, limits);
+                runtime,
+                ledger,
+                checkQueues,
+                records,
+                digests,
+                directory,
+                sealedFiles,
+                retriedPartitions,
+                archive,
+                limits);
         checks = new ColdChecks(runner, records, this::claimFresh);
-        cachedSearch = new CachedSearch(tiers, partitions);
+        cachedSearch = new CachedSearch(tiers, partitions, retriedPartitions);
         readAhead = new ReadAheadChecks(runtime, tiers);
         archivedIntervals = new ArchivedIntervals(directory.queue, partitions);
         digestBuilder = new DigestBuilder(runtime, records, directory, archivedIntervals, digests);
@@ -243,21 +253,24 @@ public final class IdIndex {
     }
 
     /**
-     * Returns true if a search ahead of execution, or the page cache, shows that key is unused.
+     * Continues a claim with the result of a search ahead of execution, and with the page cache. Returns {@link #FRESH} if key is unused,
+     * the position of a candidate whose record may claim another key, or else claimResult.
      *
      * @param claimResult the negative number that {@link #claim} has just returned
      */
-    public boolean isKnownUnused(IdKey key, long position, long claimResult) {
+    public long searchWithoutWaiting(IdKey key, long position, long claimResult) {
         if (checks.hasLeader(key.hash(), key.space(), key.high(), key.low())) {
-            return false;
+            return claimResult;
         }
         boolean mayBeFiltered = claimResult == MAY_BE_FILTERED;
         ReadAheadChecks.Search search = readAhead.findResult(key, position);
         if (search != null && search.getOriginal() != null) {
-            return false;
+            return claimResult;
         }
-        return (search != null && search.provesAbsence(mayBeFiltered))
-                || cachedSearch.provesAbsence(key, mayBeFiltered);
+        long result = search != null && search.provesAbsence(mayBeFiltered)
+                ? CachedSearch.ABSENT
+                : cachedSearch.findCandidate(key, mayBeFiltered);
+        return result == CachedSearch.ABSENT ? FRESH : result == CachedSearch.UNKNOWN ? claimResult : result;
     }
 
     /** Returns the decided first use of key, if a search ahead of the execution of position has found one. */
@@ -523,6 +536,13 @@ public final class IdIndex {
         tiers.hotDomains.close();
         partitions.close();
         directory.queue.releaseAfterTasks(view::release);
+        closeRetriedPartitions(Long.MAX_VALUE);
+    }
+
+    private void closeRetriedPartitions(long throughPosition) {
+        retriedPartitions
+                .removeThrough(throughPosition)
+                .forEach(file -> directory.queue.releaseAfterTasks(file::release));
     }
 
     private void restoreManifest(IdManifest manifest) {
@@ -571,6 +591,7 @@ public final class IdIndex {
         sealIfDue();
         buffers.startFlushIfDue();
         tiers.startMerges(partitions.getNumber(buffers.getLatestPosition()), partitions.getLocalIntervals());
+        closeRetriedPartitions(records.getLocalPosition());
         sealedFiles.doWork(nowNanos, records.getLocalPosition());
         digests.doWork();
         digestBuilder.startStepIfDue(nowNanos, view, buffers.getFlushedPosition());

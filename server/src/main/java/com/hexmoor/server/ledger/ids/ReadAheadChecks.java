@@ -110,8 +110,8 @@ public final class ReadAheadChecks {
         score = Math.max(0, score - claimCount);
     }
 
-    /** Counts a claim that needs a cold check, or would without its search. */
-    void addSlowClaim() {
+    /** Counts a claim that needs a cold check or a record from a file, or would without its search. */
+    public void addSlowClaim() {
         score = Math.min(MAX_SCORE, score + SLOW_CLAIM_SCORE);
     }
 

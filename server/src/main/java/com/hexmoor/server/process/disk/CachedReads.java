@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a descriptor on Linux without waiting for the disk. Thread-safe. */
 final class CachedReads {
-    private static final int MAX_READ_BYTES = 4096;
+    private static final int MAX_READ_BYTES = 16 << 10;
     private static final int IOVEC_BYTES = 2 * Long.BYTES;
     private static final int RWF_NOWAIT = 8;
     private static final long TMPFS_MAGIC = 0x0102_1994;

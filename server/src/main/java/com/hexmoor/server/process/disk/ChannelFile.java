@@ -23,6 +23,9 @@ final class ChannelFile implements DiskFile {
     private static final int TRUSTED_HIT_COUNT = 256;
     private static final int CHECKED_READ_INTERVAL = 64;
 
+    /** A system call adds little to a longer read, which could wait for several faults in the mapping. */
+    private static final int MAX_MAPPED_READ_BYTES = 1024;
+
     private final Path path;
     private final FileChannel channel;
     private final Consumer<Throwable> onFatalError;
@@ -75,6 +78,7 @@ final class ChannelFile implements DiskFile {
     public boolean tryReadCached(long fileOffset, byte[] target, int length) {
         long hitCount = consecutiveHitCount++;
         if (hitCount >= TRUSTED_HIT_COUNT
+                && length <= MAX_MAPPED_READ_BYTES
                 && hitCount % CHECKED_READ_INTERVAL != 0
                 && mapping.tryRead(fileOffset, target, length)) {
             return true;

@@ -362,7 +362,7 @@ final class IdIndexFixture implements IdRecords, IdCheckListener {
         index.prefetchAll(new long[] {key.hash()}, 1);
         long result = index.claim(key.hash(), key.space(), key.high(), key.low(), position);
         Original original = result == IdIndex.FRESH ? null : index.findKnownOriginal(key, position);
-        if (result < 0 && index.isKnownUnused(key, position, result)) {
+        if (result < 0 && index.searchWithoutWaiting(key, position, result) == IdIndex.FRESH) {
             index.claimFresh(key, position);
             checkFirstPosition(position, position);
         } else if (original != null) {

@@ -15,8 +15,10 @@ import com.hexmoor.server.ledger.recovery.ConservationCheck;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
 import com.hexmoor.server.messages.InputHash;
 import com.hexmoor.server.messages.LogCursor;
+import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.messages.Slice;
+import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.scheduling.LegRead;
 import com.hexmoor.server.scheduling.Rank;
 import com.hexmoor.testing.benchmark.BenchmarkRuntime;
@@ -29,6 +31,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,17 +40,19 @@ import org.agrona.collections.LongArrayList;
 /**
  * Measures one replica, with its id index, history and checkpoints, on the busiest ledger's part of a workload. The
  * benchmark answers as a relay would if the other ledgers' reads all pass, one slice later. Generating the input and
- * the answers is not timed. The state hash is the same for every worker count and slice size.
+ * the answers is not timed. The replica certifies its own checkpoints, as a sibling would. The state hash is the same for every worker count and slice size.
  *
  * <p>Arguments: data directory, worker count, workload, ledger count, account count of all ledgers, operations per
  * slice, millions of transfers, and any settings as NAME=VALUE.
  * With one ledger there is no FX. Two more NAME=VALUE arguments imitate a cluster: answer_delay_slices spreads the answers over
  * that many later slices, out of order, and pause_micros is an untimed pause before each slice, in which the workers park.
  * Two others change the transfers: merged_transfers joins the legs of up to that many into one, and conditions adds that many
- * minimum balances of 0 on the accounts of its first legs.
+ * minimum balances of 0 on the accounts of its first legs. One transfer in transfers_per_retry (default 200; 0 for none) is a
+ * retry, whose original is a log-uniform number of transfers older, as in the bench command.
  */
 public final class ReplicaBenchmark implements ResultStream.Handler {
     private static final int ROUND_OPERATIONS = 2_000_000;
+    private static final int MAX_RETRY_DISTANCE_BITS = 24;
     private static final long ROUND_TIMEOUT_NANOS = 60_000_000_000L;
     private static final long TIME_MILLIS = 1_800_000_000_000L;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -99,6 +104,7 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 NodeServices.create(runtime, () -> {}),
                 LoadedCheckpoint.load(runtime, replicaDirectory.getCurrentGeneration(), false),
                 new ConservationCheck());
+        runtime.setSiblingListener(this::routeCertification);
         runtime.runUntil(nowNanos -> replica.doWork(nowNanos, false), () -> !replica.isRecovering());
     }
 
@@ -116,12 +122,14 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         long pauseNanos = 1000 * Long.parseLong(requireNonNullElse(settings.remove("pause_micros"), "0"));
         int mergedCount = Integer.parseInt(requireNonNullElse(settings.remove("merged_transfers"), "1"));
         int conditionCount = Integer.parseInt(requireNonNullElse(settings.remove("conditions"), "0"));
+        int retryInterval = Integer.parseInt(requireNonNullElse(settings.remove("transfers_per_retry"), "200"));
         var runtime = new BenchmarkRuntime(Path.of(arguments[0]), Integer.parseInt(arguments[1]), settings);
         var population = new Population(
                 Workload.parseName(arguments[2]), Integer.parseInt(arguments[3]), Long.parseLong(arguments[4]));
         var benchmark = new ReplicaBenchmark(runtime, Integer.parseInt(arguments[5]), answerDelaySlices, pauseNanos);
         benchmark.openAccounts(population);
-        benchmark.runTransfers(population, Long.parseLong(arguments[6]) * 1_000_000, mergedCount, conditionCount);
+        benchmark.runTransfers(
+                population, Long.parseLong(arguments[6]) * 1_000_000, mergedCount, conditionCount, retryInterval);
         benchmark.replica.close();
         return benchmark.replica.engine.getHashes().getStateHash();
     }
@@ -153,6 +161,14 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         selectAnswers(readPosition).addReads(readPosition, 1, scratch.getArray(), 0, scratch.getLength());
     }
 
+    private void routeCertification(Link link, ByteReader message) {
+        MessageType type = MessageType.read(message);
+        if (type == MessageType.COMPARE_STATE || type == MessageType.STATE_MATCH) {
+            message.readVarint();
+            ReplicaMessages.routeMessage(replica, link, type, message, runtime.getNanoTime());
+        }
+    }
+
     private ResultStream selectAnswers(long answeredPosition) {
         return delayedAnswers.get(Math.floorMod(BitMixer.mix(answeredPosition), delayedAnswers.size()));
     }
@@ -168,21 +184,26 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
         System.out.printf("opened %,d accounts: %,.0f/s%n", position, position * 1e9 / nanos);
     }
 
-    private void runTransfers(Population population, long transferCount, int mergedCount, int conditionCount) {
+    private void runTransfers(
+            Population population, long transferCount, int mergedCount, int conditionCount, int retryInterval) {
         var generator = new TransferGenerator(population, 1, 1);
         sliceNanos.clear();
         cpuNanos = 0;
         checkCount = 0;
         var part = new Operation();
+        var random = new SplittableRandom(1);
         long transferNumber = 0;
         long totalNanos = 0;
         long reportNanos = 0;
         long reportCount = Math.max(1, transferCount / ROUND_OPERATIONS / 10) * ROUND_OPERATIONS;
         for (long count = 1; count <= transferCount; count++) {
+            boolean isRetry = retryInterval > 0 && count % retryInterval == 0 && transferNumber > 0;
             do {
-                generator.fillTransfer(transferNumber++, operation);
+                long number = isRetry ? drawEarlierNumber(random, transferNumber, mergedCount) : transferNumber;
+                transferNumber += isRetry ? 0 : mergedCount;
+                generator.fillTransfer(number, operation);
                 for (int index = 1; index < mergedCount; index++) {
-                    generator.fillTransfer(transferNumber++, part);
+                    generator.fillTransfer(number + index, part);
                     for (int leg = 0;
                             leg < part.legCount && operation.legCount - leg + part.legCount <= Operation.MAX_LEGS;
                             leg++) {
@@ -218,10 +239,21 @@ public final class ReplicaBenchmark implements ResultStream.Handler {
                 cpuNanos / (double) transferCount,
                 cpuNanos / (double) checkCount);
         System.out.printf(
+                "%,d cold id checks; %,d chain links; %d checkpoints%n",
+                replica.idIndex.getStatistics().checkCount(),
+                replica.engine.getPublishedEntryCount(),
+                replica.checkpointer.getCompletedCount());
+        System.out.printf(
                 "%.0f transfers/s; state hash %016x; history %.1f B per operation%n",
                 transferCount * 1e9 / totalNanos,
                 replica.engine.getHashes().getStateHash(),
                 replica.getHistory().getByteCount() / (double) position);
+    }
+
+    /** Returns a multiple of step below limit, which is also one. */
+    private static long drawEarlierNumber(SplittableRandom random, long limit, int step) {
+        long maxDistance = Math.min(limit / step, 1L << random.nextInt(MAX_RETRY_DISTANCE_BITS + 1));
+        return limit - step * (1 + random.nextLong(maxDistance));
     }
 
     private void addOperation() {

@@ -8,6 +8,7 @@ import com.hexmoor.server.ledger.ids.IdKey;
 import com.hexmoor.server.ledger.ids.IdRecords;
 import com.hexmoor.server.runtime.Padded;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Claims the ids of plans. It never waits for the disk, and leaves what it cannot decide to a cold check. */
 final class IdChecker extends Padded {
@@ -48,9 +49,13 @@ final class IdChecker extends Padded {
 
     private void resolveClaim(Plan plan, int operation, IdKey key, long claimResult) {
         long position = plan.getPosition(operation);
-        if (claimResult < 0
-                && (Outcome.isFirstUse(plan.getKnownOutcome(operation))
-                        || index.isKnownUnused(key, position, claimResult))) {
+        long candidate = claimResult;
+        if (claimResult < 0) {
+            candidate = Outcome.isFirstUse(plan.getKnownOutcome(operation))
+                    ? IdIndex.FRESH
+                    : index.searchWithoutWaiting(key, position, claimResult);
+        }
+        if (candidate == IdIndex.FRESH) {
             index.claimFresh(key, position);
             return;
         }
@@ -58,14 +63,8 @@ final class IdChecker extends Padded {
         int offset = input.payloadOffsets[plan.firstIndex + operation];
         int length = input.payloadLengths[plan.firstIndex + operation];
         IdRecords.Original original = index.findKnownOriginal(key, position);
-        if (original == null && claimResult > 0 && history.isInMemory(claimResult)) {
-            history.read(claimResult, record);
-            // The original may be decided before this operation runs.
-            original = new IdRecords.Original(
-                    claimResult,
-                    record.timeMillis,
-                    Outcome.UNDECIDED,
-                    matcher.hasSameContent(record, input.bytes, offset, length));
+        if (original == null && candidate > 0) {
+            original = matchCandidate(candidate, key, input.bytes, offset, length);
         }
         if (original != null) {
             plan.originals[operation] = original;
@@ -79,5 +78,25 @@ final class IdChecker extends Padded {
             }
         }
         plan.routes[operation] = Plan.GENERAL;
+    }
+
+    /** Returns null if the record at candidate claims another key, or if that or its outcome could need the disk. */
+    private IdRecords.@Nullable Original matchCandidate(
+            long candidate, IdKey key, byte[] bytes, int offset, int length) {
+        // An original in memory may be decided before the operation runs, which then reads its outcome.
+        int outcome = Outcome.UNDECIDED;
+        if (history.isInMemory(candidate)) {
+            history.read(candidate, record);
+        } else if (history.tryReadCached(candidate, record) && record.outcome != Outcome.UNDECIDED) {
+            outcome = record.outcome;
+            // A flood of retries is searched in batches, on other threads.
+            index.getReadAhead().addSlowClaim();
+        } else {
+            return null;
+        }
+        return matcher.claimsKey(record, key)
+                ? new IdRecords.Original(
+                        candidate, record.timeMillis, outcome, matcher.hasSameContent(record, bytes, offset, length))
+                : null;
     }
 }

@@ -19,13 +19,17 @@ final class RecordMatcher {
 
     /** Returns record as the original of payload, or null if it claims another key. */
     IdRecords.@Nullable Original matchRecord(HistoryRecord record, IdKey key, byte[] payload) {
-        if (decodeRecord(record) != key.space()
-                || IdKeys.getHigh(decoded) != key.high()
-                || IdKeys.getLow(decoded) != key.low()) {
+        if (!claimsKey(record, key)) {
             return null;
         }
         boolean isSame = payload.length > 0 && hasSameContent(record, payload, 0, payload.length);
         return new IdRecords.Original(record.position, record.timeMillis, record.outcome, isSame);
+    }
+
+    boolean claimsKey(HistoryRecord record, IdKey key) {
+        return decodeRecord(record) == key.space()
+                && IdKeys.getHigh(decoded) == key.high()
+                && IdKeys.getLow(decoded) == key.low();
     }
 
     /** No principal is part of the content: any admin may repeat an opening, and a retry may have other approvers. */
