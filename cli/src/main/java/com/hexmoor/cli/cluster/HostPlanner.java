@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns a hosts file into nodes, choosing the roles, zones, ledgers, ids and ports that it leaves open. */
 final class HostPlanner {
     private static final List<Role> ROLE_ORDER =
-            List.of(Role.SEQUENCER, Role.RELAY, Role.GATEWAY, Role.LEDGER, Role.STANDBY);
+            List.of(Role.SEQUENCER, Role.RELAY, Role.GATEWAY, Role.LEDGER, Role.STANDBY, Role.SPARE);
 
     /** A smaller zone may have to put its second sequencer beside a ledger node; see journal/five-sequencers.md. */
     private static final int MIN_ZONE_HOSTS_FOR_FIVE_SEQUENCERS = 4;

@@ -4,6 +4,7 @@ import static com.hexmoor.server.cluster.Role.GATEWAY;
 import static com.hexmoor.server.cluster.Role.LEDGER;
 import static com.hexmoor.server.cluster.Role.RELAY;
 import static com.hexmoor.server.cluster.Role.SEQUENCER;
+import static com.hexmoor.server.cluster.Role.SPARE;
 import static com.hexmoor.server.cluster.Role.STANDBY;
 
 import com.hexmoor.server.cluster.ClusterConfig;
@@ -19,7 +20,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Chooses the roles of one zone's hosts from their cores; see journal/host-layout.md. */
+/**
+ * Chooses the roles of one zone's hosts from their cores; see journal/host-layout.md. Each node costs its relays a packet for
+ * every batch, and the busiest ledger's thread limits the rate, so hosts that could not raise that rate become spares.
+ */
 final class ZoneLayout {
     /** A relay on its ledgers' host sends their slices over loopback, but each relay adds a copy of every chunk. */
     private static final int MAX_HOSTS_WITH_OWN_RELAY = 4;
@@ -28,38 +32,65 @@ final class ZoneLayout {
     private static final int MAX_STANDBYS_PER_HOST = 3;
     private static final int MIN_CORES_FOR_OWN_RELAY = 4;
 
+    private static final int MIN_HOSTS_FOR_DEDICATED_ROOT = 8;
+    private static final int MIN_HOSTS_FOR_DEDICATED_SECOND_SEQUENCER = 12;
+    private static final int LEDGER_HOSTS_PER_DEDICATED_RELAY = 3;
+
+    /** Three zones of these pass more transfers than the busiest ledger's thread allows. */
+    private static final int MAX_GATEWAY_HOSTS = 4;
+
+    /** The load of a host with several ledgers, relative to the busiest ledger's. It leaves room for another distribution. */
+    private static final double SHARED_HOST_RELATIVE_LOAD = 0.25;
+
+    /** The mean at which the replicas' fixed costs justify another host. */
+    private static final int MAX_LEDGERS_PER_HOST = 16;
+
     private final int zone;
     private final int ledgerCount;
     private final List<HostsFile.Entry> nodes = new ArrayList<>();
+    private final int maxCoreCount;
     private int ownRelayCount;
 
-    private ZoneLayout(int zone, int ledgerCount) {
+    private ZoneLayout(int zone, int ledgerCount, int maxCoreCount) {
         this.zone = zone;
         this.ledgerCount = ledgerCount;
+        this.maxCoreCount = maxCoreCount;
     }
 
     /** Returns one entry with a role and a zone for each node. A second sequencer needs a second host. */
     static List<HostsFile.Entry> assignRoles(
             List<HostsFile.Entry> hosts, int zone, List<String> ledgers, boolean hasSecondSequencer) {
-        var layout = new ZoneLayout(zone, ledgers.size());
         List<HostsFile.Entry> remaining = new ArrayList<>(hosts);
         remaining.sort(Comparator.comparingInt(HostsFile.Entry::coreCount).reversed());
-        int maxCoreCount = remaining.getFirst().coreCount();
+        var layout = new ZoneLayout(zone, ledgers.size(), remaining.getFirst().coreCount());
+        if (hosts.size() >= MIN_HOSTS_FOR_DEDICATED_ROOT && layout.maxCoreCount < MIN_CORES_FOR_OWN_RELAY) {
+            layout.addNode(remaining.remove(1), RELAY, List.of());
+        }
         for (List<Role> roles : selectBaseLayout(hosts.size())) {
             HostsFile.Entry host = remaining.removeFirst();
             roles.stream().filter(layout::canAdd).forEach(role -> layout.assignRole(host, role));
         }
+        boolean hasDedicatedSequencer = hasSecondSequencer
+                && hosts.size() >= MIN_HOSTS_FOR_DEDICATED_SECOND_SEQUENCER
+                && layout.isLarge(remaining.getFirst());
+        if (hasDedicatedSequencer) {
+            layout.addNode(remaining.removeFirst(), SEQUENCER, List.of());
+        }
         // Gateways get equal loads, so a small host would be their bottleneck, but it suits a quiet ledger.
         Map<Boolean, List<HostsFile.Entry>> bySize =
-                remaining.stream().collect(Collectors.partitioningBy(host -> 4 * host.coreCount() > maxCoreCount));
+                remaining.stream().collect(Collectors.partitioningBy(layout::isLarge));
         layout.assignRemainingHosts(
                 bySize.getOrDefault(true, List.of()), new ArrayList<>(bySize.getOrDefault(false, List.of())));
         layout.splitStandbyNodes();
         layout.splitLedgerNodes(ledgers);
-        if (hasSecondSequencer) {
+        if (hasSecondSequencer && !hasDedicatedSequencer) {
             layout.addNode(layout.selectSecondSequencerHost(hosts), SEQUENCER, List.of());
         }
         return layout.nodes;
+    }
+
+    private boolean isLarge(HostsFile.Entry host) {
+        return 4 * host.coreCount() > maxCoreCount;
     }
 
     /** Avoids the ledger nodes' hosts, which are the busiest, and then the gateways', whose chunks would need a clock round. */
@@ -135,12 +166,29 @@ final class ZoneLayout {
         };
     }
 
-    /** Returns the role that has the fewest cores for its work. */
+    /** Returns the role that has the fewest cores for its work, or SPARE if none could use another host. */
     private Role selectRole(HostsFile.Entry host) {
         return Stream.of(LEDGER, GATEWAY, STANDBY)
-                .filter(this::canAdd)
+                .filter(role -> canAdd(role) && countLargeHosts(role) < getMaxLargeHostCount(role))
                 .min(Comparator.comparingDouble(role -> countUsableCores(role, host) / getRelativeCost(role)))
-                .orElseThrow();
+                .orElse(SPARE);
+    }
+
+    private int countLargeHosts(Role role) {
+        return (int) findNodes(role).filter(this::isLarge).count();
+    }
+
+    /** The three zones' standby hosts have two copies of each ledger. */
+    private int getMaxLargeHostCount(Role role) {
+        double otherLoad = 1 / LedgerPlacement.estimateShare(List.of(0), ledgerCount) - 1;
+        int ledgerHostCount = Math.max(
+                1 + (int) Math.ceil(otherLoad / SHARED_HOST_RELATIVE_LOAD),
+                Math.ceilDiv(ledgerCount, MAX_LEDGERS_PER_HOST));
+        return switch (role) {
+            case GATEWAY -> MAX_GATEWAY_HOSTS;
+            case STANDBY -> Math.ceilDiv(2 * ledgerHostCount, ClusterConfig.ZONE_COUNT);
+            default -> ledgerHostCount;
+        };
     }
 
     /** Ledger nodes are only as fast as the most loaded one, which matters if nextHost would relieve it. */
@@ -179,7 +227,10 @@ final class ZoneLayout {
     private int getMaxCount(Role role) {
         return switch (role) {
             case SEQUENCER -> 1;
-            case RELAY -> 1 + RelayTree.recommendLeafCount(countNodes(LEDGER));
+            case RELAY ->
+                Math.max(
+                        1 + RelayTree.recommendLeafCount(countNodes(LEDGER)),
+                        Math.min(MAX_HOSTS_WITH_OWN_RELAY, countLargeHosts(LEDGER) / LEDGER_HOSTS_PER_DEDICATED_RELAY));
             case GATEWAY -> Integer.MAX_VALUE;
             case SPARE -> 0;
             case LEDGER -> ledgerCount;
@@ -198,7 +249,7 @@ final class ZoneLayout {
     private void assignRole(HostsFile.Entry host, Role role) {
         addNode(host, role, List.of());
         boolean fitsRelay = host.coreCount() >= MIN_CORES_FOR_OWN_RELAY && ownRelayCount < MAX_HOSTS_WITH_OWN_RELAY;
-        if (role == LEDGER && (fitsRelay || ownRelayCount == 0)) {
+        if (role == LEDGER && (fitsRelay || countNodes(RELAY) == 0)) {
             ownRelayCount++;
             addNode(host, RELAY, List.of());
         }

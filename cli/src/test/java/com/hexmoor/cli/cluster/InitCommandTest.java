@@ -115,6 +115,40 @@ class InitCommandTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"36, 2", "60, 1", "120, 2", "120, 3", "300, 1"})
+    void givesEachNodeOfALargeClusterOfSmallHostsItsOwnHost(int hostCount, int coreCount) throws IOException {
+        runInit(listHosts(hostCount, coreCount), 40).assertSucceeded();
+
+        assertThat(readCluster().nodes())
+                .hasSize(hostCount)
+                .extracting(NodeConfig::host)
+                .doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"120, 2", "120, 8", "300, 1"})
+    void makesSparesOfHostsThatWouldOnlyAddLinks(int hostCount, int coreCount) throws IOException {
+        runInit(listHosts(hostCount, coreCount), 40).assertSucceeded();
+
+        ClusterConfig cluster = readCluster();
+        assertThat(cluster.findNodes(Role.GATEWAY)).hasSize(12);
+        assertThat(cluster.findNodes(Role.RELAY)).hasSizeBetween(9, 12);
+        assertThat(cluster.findNodes(Role.LEDGER).stream().map(NodeConfig::host).distinct())
+                .hasSize(27);
+        assertThat(cluster.findNodes(Role.SPARE)).extracting(NodeConfig::zone).contains(0, 1, 2);
+        assertThat(cluster.findReplicas(0))
+                .filteredOn(node -> node.role() == Role.LEDGER)
+                .hasSize(3)
+                .allSatisfy(node -> assertThat(node.ledgers()).containsExactly(0));
+    }
+
+    private static String listHosts(int hostCount, int coreCount) {
+        return IntStream.range(0, hostCount)
+                .mapToObj(index -> "h" + index + " cores=" + coreCount + "\n")
+                .collect(Collectors.joining());
+    }
+
+    @ParameterizedTest
     @CsvSource({"5", "9", "30"})
     void placesFiveSequencersOnFiveHosts(int hostCount) throws IOException {
         runInitWithFiveSequencers(IntStream.range(0, hostCount)
@@ -131,11 +165,7 @@ class InitCommandTest {
     @CsvSource({"3, 4, 40, 3", "3, 8, 40, 6", "12, 8, 40, 9", "3, 32, 40, 9", "3, 8, 4, 4", "3, 8, 1, 1"})
     void splitsTheStandbysOfALargeHost(int hostCount, int coreCount, int ledgerCount, int standbyCount)
             throws IOException {
-        String hosts = IntStream.range(0, hostCount)
-                .mapToObj(index -> "h" + index + " cores=" + coreCount + "\n")
-                .collect(Collectors.joining());
-
-        runInit(hosts, ledgerCount).assertSucceeded();
+        runInit(listHosts(hostCount, coreCount), ledgerCount).assertSucceeded();
 
         assertThat(readCluster().findNodes(Role.STANDBY)).hasSize(standbyCount);
     }
