@@ -8,6 +8,7 @@ import com.hexmoor.server.cluster.SettingKeys;
  * Decides when the next batch that is not full is due. Every node's messages and wakeups follow the batches, so their rate
  * sets most of a cluster's CPU time below saturation. A token bucket bounds that rate, and delays no short burst.
  * Heavy traffic lowers the rate further, because the nodes then need the CPU time for transfers; see journal/batch-cost.md.
+ * So does a slow commit: a transfer takes several such round trips, so waiting half of one adds little to its latency.
  */
 final class BatchSchedule {
     private static final long MIN_INTERVAL_MICROS = 1000;
@@ -32,6 +33,12 @@ final class BatchSchedule {
     private long lastBatchNanos;
     private long windowStartNanos;
     private long windowBytes;
+    private long smoothedCommitNanos;
+
+    /** The log index of the batch whose commit is being timed, or 0. */
+    private long timedIndex;
+
+    private long timedAppendNanos;
 
     /** When the bucket next has a token. */
     private long tokenNanos;
@@ -53,13 +60,29 @@ final class BatchSchedule {
         return Math.max(lastBatchNanos + intervalNanos, tokenNanos);
     }
 
+    void recordAppend(long index, long nowNanos) {
+        if (timedIndex == 0) {
+            timedIndex = index;
+            timedAppendNanos = nowNanos;
+        }
+    }
+
+    /** An outlier counts little, so that a stall does not lengthen the interval after its end. */
+    void recordCommit(long commitIndex, long nowNanos) {
+        if (timedIndex != 0 && commitIndex >= timedIndex) {
+            long sampleNanos = Math.min(nowNanos - timedAppendNanos, 2 * maxMeanIntervalNanos);
+            smoothedCommitNanos += (sampleNanos - smoothedCommitNanos) / 32;
+            timedIndex = 0;
+        }
+    }
+
     /** A full batch may be early, and then leaves no debt. */
     void recordBatch(long nowNanos, long byteCount) {
         windowBytes += byteCount;
         if (nowNanos - windowStartNanos >= RATE_WINDOW_NANOS) {
             double bytesPerSecond = 1e9 * windowBytes / (nowNanos - windowStartNanos);
             meanIntervalNanos = Math.clamp(
-                    (long) (1000 * bytesPerSecond / BYTE_RATE_PER_INTERVAL_MICRO),
+                    Math.max(smoothedCommitNanos, (long) (1000 * bytesPerSecond / BYTE_RATE_PER_INTERVAL_MICRO)),
                     minMeanIntervalNanos,
                     maxMeanIntervalNanos);
             windowStartNanos = nowNanos;

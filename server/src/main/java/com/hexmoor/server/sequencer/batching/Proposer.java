@@ -294,6 +294,7 @@ public final class Proposer {
 
     /** Appends the chunks whose time is confirmed, and returns when the next batch is due. An idle leader does not wait. */
     public long appendBatches(long nowNanos) {
+        schedule.recordCommit(raft.getCommitIndex(), nowNanos);
         if (raft.isTimeDisputed()) {
             // The pending chunks are dropped, because admission has stopped too, and the gateways resend these chunks
             // when it resumes.
@@ -484,6 +485,7 @@ public final class Proposer {
             endSegment();
         }
         appendEntry(SequencerState.BATCH_ENTRY, end.position(), buffer);
+        schedule.recordAppend(log.getLastIndex(), runtime.getNanoTime());
     }
 
     private void appendEntry(int type, long position, ByteWriter buffer) {

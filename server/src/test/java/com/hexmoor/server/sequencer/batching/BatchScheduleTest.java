@@ -50,6 +50,25 @@ class BatchScheduleTest {
                 .isEqualTo(1);
     }
 
+    @Test
+    void meanIntervalFollowsTheCommitTimeWithinItsLimits() {
+        BatchSchedule schedule = createSchedule(Map.of());
+        recordCommits(schedule, 4 * MILLISECOND);
+        assertThat(measureIntervalMillis(schedule, SECOND, 1_000_000)).isEqualTo(4);
+        recordCommits(schedule, 60 * MILLISECOND);
+        assertThat(measureIntervalMillis(schedule, 3 * SECOND, 1_000_000)).isEqualTo(5);
+        recordCommits(schedule, MILLISECOND / 2);
+        assertThat(measureIntervalMillis(schedule, 5 * SECOND, 1_000_000)).isEqualTo(2);
+    }
+
+    private static void recordCommits(BatchSchedule schedule, long durationNanos) {
+        for (int index = 1; index <= 200; index++) {
+            schedule.recordAppend(index, 0);
+            schedule.recordCommit(index - 1, durationNanos / 2);
+            schedule.recordCommit(index, durationNanos);
+        }
+    }
+
     /** Returns the last interval of one second of traffic. */
     private static long measureIntervalMillis(BatchSchedule schedule, long startNanos, long bytesPerSecond) {
         long intervalNanos = 0;
