@@ -11,10 +11,12 @@ import com.hexmoor.server.cluster.tokens.TokenSecrets;
 import com.hexmoor.server.gateway.retry.RetryScore;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.Node;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /**
  * Has the JVM compile a role's code before transfers arrive. It records one node of a small scratch cluster, and then replays
@@ -39,22 +41,21 @@ final class ScratchTraffic {
 
     private ScratchTraffic() {}
 
-    /** Returns the number of operations that the scratch cluster committed. */
-    static long runTransfers(Role role, int replayCount) {
-        ClusterConfig cluster = new Topology(LedgerLists.createDefaults(4), 1, 1, 0)
+    /**
+     * Replays the counterpart of self, a node of realCluster, until isFinished accepts the number of replays. Returns the number of
+     * operations that the scratch cluster committed.
+     */
+    static long runTransfers(ClusterConfig realCluster, NodeConfig self, IntPredicate isFinished) {
+        int leafCount = realCluster.findNodes(Role.RELAY).size() > ClusterConfig.ZONE_COUNT ? 1 : 0;
+        int standbyCount = Math.min(1, realCluster.findNodes(Role.STANDBY).size());
+        ClusterConfig cluster = new Topology(LedgerLists.createDefaults(4), 1 + leafCount, 1, standbyCount, leafCount)
                 .createCluster(new UUID(0, 0), TokenSecrets.hashSecret(ScratchClient.TOKEN), new Settings(SETTINGS));
         var group = new ScratchRuntime.Group(cluster);
-        int recordedIndex = cluster.findNodes(role.hostsReplicas() ? Role.LEDGER : role)
-                .getFirst()
-                .index();
+        int recordedIndex = findCounterpart(cluster, realCluster, self).index();
         var recorder = new InputRecorder(group.createRuntime(recordedIndex));
         group.getNodes().put(recordedIndex, recorder);
         for (NodeConfig node : cluster.nodes()) {
-            // The scratch cluster omits the third zone's other nodes, because two zones are a majority of each ledger.
-            if (node.role() == Role.SEQUENCER || node.zone() < 2) {
-                group.getNodes()
-                        .computeIfAbsent(node.index(), index -> NodeFactory.createNode(group.createRuntime(index)));
-            }
+            group.getNodes().computeIfAbsent(node.index(), index -> NodeFactory.createNode(group.createRuntime(index)));
         }
         int gatewayIndex = cluster.findNodes(Role.GATEWAY).getFirst().index();
         Node gateway = Objects.requireNonNull(group.getNodes().get(gatewayIndex));
@@ -82,10 +83,21 @@ final class ScratchTraffic {
             client.sendCalls(1 + step % MAX_TRANSFERS_PER_STEP);
             group.runStep();
         }
-        for (int replay = 0; replay < replayCount; replay++) {
+        for (int replayCount = 0; !isFinished.test(replayCount); replayCount++) {
             recorder.replayInputs();
         }
         return client.getCommittedCount();
+    }
+
+    /** Returns the node of cluster that runs the same code as self. The first of a role is a root, or has the busiest ledger. */
+    static NodeConfig findCounterpart(ClusterConfig cluster, ClusterConfig realCluster, NodeConfig self) {
+        List<NodeConfig> candidates = cluster.findNodes(self.role());
+        boolean isFirst = switch (self.role()) {
+            case RELAY -> realCluster.layout().getRootRelay(self.zone()).index() == self.index();
+            case LEDGER -> self.ledgers().size() == 1;
+            default -> true;
+        };
+        return isFirst ? candidates.getFirst() : candidates.getLast();
     }
 
     private static void runUntil(ScratchRuntime.Group group, String description, BooleanSupplier condition) {

@@ -11,7 +11,7 @@ import java.lang.invoke.MethodHandle;
  * Linux's SCHED_BATCH policy at a lower weight. Such a thread does not preempt the thread that wakes it
  * (journal/worker-threads.md), and several of them leave the node thread its part of a core (journal/node-restarts.md).
  */
-final class BatchScheduling {
+public final class BatchScheduling {
     private static final int SCHED_BATCH = 3;
     private static final int SCHED_IDLE = 5;
     private static final int CALLING_THREAD = 0;
@@ -33,7 +33,7 @@ final class BatchScheduling {
     private BatchScheduling() {}
 
     /** Leaves the thread's policy as it is if the system lacks or refuses this one. */
-    static void applyToCurrentThread() {
+    public static void applyToCurrentThread() {
         applyPolicy(SCHED_BATCH);
     }
 

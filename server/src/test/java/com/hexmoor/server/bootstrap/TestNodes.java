@@ -112,10 +112,14 @@ final class TestNodes {
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
 
     TestNodes(Path directory, String host, Map<String, String> settings) {
+        this(directory, host, settings, 1);
+    }
+
+    TestNodes(Path directory, String host, Map<String, String> settings, int gatewayCount) {
         files = new ClusterFiles(directory);
         ClusterInitializer.initialize(files, (clusterId, tokenHash) -> {
-            ClusterConfig cluster =
-                    new Topology(List.of("USD"), 1, 1, 0).createCluster(clusterId, tokenHash, new Settings(settings));
+            ClusterConfig cluster = new Topology(List.of("USD"), 1, gatewayCount, 0)
+                    .createCluster(clusterId, tokenHash, new Settings(settings));
             int firstPort = findFreePorts(3 * cluster.nodes().size());
             return cluster.withNodes(cluster.nodes().stream()
                     .map(node -> node.withAddress(host, firstPort + 3 * node.index()))
