@@ -5,6 +5,7 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.relay.gateways.Gateways;
 import com.hexmoor.server.relay.limits.RelayLimits;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
+import com.hexmoor.server.relay.timing.TickPolicy;
 import com.hexmoor.server.runtime.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,7 +23,8 @@ final class BalanceRouter {
     private static final int REQUEST_OVERHEAD_BYTES = 128;
 
     // A round of reads costs a message to and from each of the other zones' nodes. The next round therefore waits in
-    // proportion to the items of the last, which delays a sequential reader little.
+    // proportion to the items of the last, which delays a sequential reader little. Under load it follows every second
+    // batch.
     private static final long INTERVAL_NANOS_PER_ITEM = 500_000;
     private static final long MAX_INTERVAL_NANOS = 4_000_000;
 
@@ -33,13 +35,15 @@ final class BalanceRouter {
     final BalanceVotes votes;
 
     private final LedgerPeers peers;
+    private final TickPolicy ticks;
     private final long maxWaitingBytes;
     private final ArrayDeque<WaitingRead> waiting = new ArrayDeque<>();
     private final List<ReplicaPeer> readers = new ArrayList<>();
     private long waitingBytes;
     private long nextRoundNanos;
 
-    BalanceRouter(Gateways gateways, LedgerPeers peers, RelayLimits limits) {
+    BalanceRouter(Gateways gateways, LedgerPeers peers, RelayLimits limits, TickPolicy ticks) {
+        this.ticks = ticks;
         this.peers = peers;
         maxWaitingBytes = limits.deferredBytes() / 2;
         votes = new BalanceVotes(gateways, Math.max(limits.windowPositions() / 16, 256), peers::reportTie);
@@ -126,7 +130,8 @@ final class BalanceRouter {
             waitingBytes -= read.byteCount;
         }
         if (isRoundDue && itemCount > 0) {
-            nextRoundNanos = nowNanos + Math.min(MAX_INTERVAL_NANOS, (itemCount - 1) * INTERVAL_NANOS_PER_ITEM);
+            long maxIntervalNanos = Math.max(MAX_INTERVAL_NANOS, ticks.getRoundTimeoutNanos());
+            nextRoundNanos = nowNanos + Math.min(maxIntervalNanos, (itemCount - 1) * INTERVAL_NANOS_PER_ITEM);
         }
         readers.forEach(reader -> reader.writeSections(head, nowNanos));
         readers.clear();

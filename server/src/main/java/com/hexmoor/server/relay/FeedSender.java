@@ -26,6 +26,7 @@ final class FeedSender {
     private final LedgerPeers peers;
     private final BatchWindow window;
     private final BalanceRouter balances;
+    private final UnansweredRounds rounds;
     private final TickPolicy ticks;
     private final StageTimes stages;
     private final long maxQueuedBytes;
@@ -34,7 +35,12 @@ final class FeedSender {
     private long nextResultTickNanos;
     private long progressIntervalNanos = MIN_PROGRESS_INTERVAL_NANOS;
 
-    FeedSender(RelayContext context, LedgerPeers peers, BatchWindow window, BalanceRouter balances) {
+    FeedSender(
+            RelayContext context,
+            LedgerPeers peers,
+            BatchWindow window,
+            BalanceRouter balances,
+            UnansweredRounds rounds) {
         runtime = context.runtime();
         ticks = context.ticks();
         stages = context.stages();
@@ -42,17 +48,22 @@ final class FeedSender {
         this.peers = peers;
         this.window = window;
         this.balances = balances;
+        this.rounds = rounds;
     }
 
     /** Returns the time at which to call again at the latest, heartbeats aside. */
     long sendIfDue(boolean live, long evictedPosition, long nowNanos) {
         LogCursor head = window.getHead();
         boolean hasBatch = head.position() > sentPosition;
-        long dueNanos = hasBatch ? nextSliceTickNanos : nextResultTickNanos;
+        long dueNanos = hasBatch ? nextSliceTickNanos : Math.max(nextResultTickNanos, ticks.getRoundDeadlineNanos());
         if (nowNanos < dueNanos) {
             return dueNanos;
         }
-        sentPosition = head.position();
+        if (hasBatch) {
+            sentPosition = head.position();
+            ticks.recordRound(nowNanos);
+            rounds.addRound(sentPosition);
+        }
         stages.onFeedTick(nowNanos);
         long deadlineNanos = balances.onTick(head, nowNanos);
         if (!live) {
@@ -84,7 +95,8 @@ final class FeedSender {
         }
         tickCount++;
         long intervalNanos = ticks.getFeedIntervalNanos(messageCount);
-        progressIntervalNanos = Math.max(MIN_PROGRESS_INTERVAL_NANOS, 4 * intervalNanos);
+        progressIntervalNanos =
+                Math.max(MIN_PROGRESS_INTERVAL_NANOS, Math.max(4 * intervalNanos, 2 * ticks.getRoundTimeoutNanos()));
         nextResultTickNanos = nowNanos + Math.max(intervalNanos, MIN_RESULT_TICK_NANOS);
         if (hadBatch) {
             nextSliceTickNanos = nowNanos + intervalNanos;

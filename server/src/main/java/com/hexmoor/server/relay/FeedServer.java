@@ -45,6 +45,7 @@ final class FeedServer {
     final TreeRole role;
     final Exchange exchange;
     final FeedSender sender;
+    final UnansweredRounds rounds;
 
     private final RelayContext context;
     private final Feeds feeds;
@@ -66,8 +67,9 @@ final class FeedServer {
         exchange = role.getExchange();
         peers = new LedgerPeers(
                 context.runtime(), feeds, role, () -> receivedCursor.position(), context.onServedLedgersChanged());
-        balances = new BalanceRouter(context.gateways(), peers, limits);
-        sender = new FeedSender(context, peers, window, balances);
+        balances = new BalanceRouter(context.gateways(), peers, limits, context.ticks());
+        rounds = new UnansweredRounds(context.ticks(), peers.getNodes());
+        sender = new FeedSender(context, peers, window, balances, rounds);
     }
 
     private static TreeRole createRole(RelayContext context, Feeds feeds, long startPosition) {
@@ -208,7 +210,7 @@ final class FeedServer {
             peers.setPublishing(replica, true);
             return;
         }
-        replica.recordExecution(publication.position(), context.stages(), nowNanos);
+        rounds.onSliceAnswered(replica.recordExecution(publication.position(), context.stages(), nowNanos), nowNanos);
         context.stages().onPublication(exchange.table, replica.ledger, publication.position(), nowNanos);
         replica.deferredPublications.add(publication, nowNanos);
         if (!applyDeferredPublications(replica)) {

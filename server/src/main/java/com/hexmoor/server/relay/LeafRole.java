@@ -11,6 +11,7 @@ import com.hexmoor.server.relay.evaluation.ReadMerger;
 import com.hexmoor.server.relay.limits.RelayLimits;
 import com.hexmoor.server.relay.peers.PublicationQueue;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
+import com.hexmoor.server.relay.timing.RoundGate;
 import com.hexmoor.server.relay.timing.TickPolicy;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -22,6 +23,7 @@ final class LeafRole implements TreeRole {
     private final ReadMerger merger;
     private final RelayLimits limits;
     private final TickPolicy ticks;
+    private final RoundGate gate;
     private final PeerLinks links;
     private final int rootIndex;
     private final PublicationQueue deferred = new PublicationQueue();
@@ -33,7 +35,6 @@ final class LeafRole implements TreeRole {
     private int silentZones;
     private long rootLiveUntilNanos;
     private long rootEvictedPosition;
-    private long nextTickNanos;
 
     LeafRole(NodeRuntime runtime, ReadMerger merger, RelayLimits limits, TickPolicy ticks, int rootIndex) {
         this.runtime = runtime;
@@ -41,6 +42,7 @@ final class LeafRole implements TreeRole {
         this.limits = limits;
         this.ticks = ticks;
         this.rootIndex = rootIndex;
+        gate = new RoundGate(ticks);
         links = new PeerLinks(runtime);
         link = links.getLink(rootIndex);
         output = startOutput(link);
@@ -122,6 +124,11 @@ final class LeafRole implements TreeRole {
     }
 
     @Override
+    public void onRoundAnswered() {
+        gate.open();
+    }
+
+    @Override
     public long sendOutput(boolean followsLog, long nowNanos) {
         if (!link.isOpen()) {
             rootLiveUntilNanos = 0;
@@ -131,10 +138,10 @@ final class LeafRole implements TreeRole {
         if (!output.hasOutput() && !merger.hasUnsentMerges() && merger.merges.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        if (nowNanos < nextTickNanos) {
-            return nextTickNanos;
+        if (nowNanos < gate.getDueNanos()) {
+            return gate.getDueNanos();
         }
-        nextTickNanos = nowNanos + ticks.getTreeIntervalNanos();
+        gate.onSent(ticks.getTreeIntervalNanos(), nowNanos);
         merger.drainMerges();
         Publication.encodeRelayResults(output, merger.merges);
         merger.merges.clear();

@@ -10,6 +10,8 @@ import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.relay.evaluation.Evaluator;
 import com.hexmoor.server.relay.gateways.Gateways;
 import com.hexmoor.server.relay.log.LogSubscription;
+import com.hexmoor.server.relay.timing.RoundGate;
+import com.hexmoor.server.relay.timing.TickPolicy;
 import com.hexmoor.server.rpc.chunks.ChunkCache;
 import com.hexmoor.server.rpc.chunks.MessageAssembler;
 import com.hexmoor.server.runtime.Link;
@@ -30,6 +32,7 @@ public final class RelayNode implements Node {
     private final LogSubscription log;
     private final MessageAssembler assembler;
     private final Gateways gateways;
+    private final RoundGate gatewayGate;
 
     private FeedServer server;
 
@@ -39,7 +42,6 @@ public final class RelayNode implements Node {
     /** Set once the layout needs this process to restart. A relay's subscription and evaluation depend on its zone's root. */
     private boolean isRetired;
 
-    private long nextResultsNanos;
     private long lastHealthNanos;
 
     public RelayNode(NodeRuntime runtime) {
@@ -51,6 +53,7 @@ public final class RelayNode implements Node {
             log.requireLedgers(ledgers);
         });
         gateways = context.gateways();
+        gatewayGate = new RoundGate(context.ticks());
 
         server = new FeedServer(context, LogCursor.START);
         if (server.role instanceof RootRole) {
@@ -152,10 +155,15 @@ public final class RelayNode implements Node {
         if (following) {
             deadline = Math.min(deadline, server.advance(nowNanos));
         }
-        deadline = Math.min(deadline, server.role.sendOutput(followsLog(nowNanos), nowNanos));
-        deadline = Math.min(deadline, sendToGateways(nowNanos));
         boolean live = followsLog(nowNanos) && server.role.hasLiveRoot(nowNanos);
-        return Math.min(deadline, server.sender.sendIfDue(live, server.role.getEvictedPosition(), nowNanos));
+        deadline = Math.min(deadline, server.sender.sendIfDue(live, server.role.getEvictedPosition(), nowNanos));
+        if (server.rounds.pollEndedRounds(nowNanos)) {
+            gatewayGate.open();
+            server.role.onRoundAnswered();
+        }
+        deadline = Math.min(deadline, server.rounds.getDeadlineNanos());
+        deadline = Math.min(deadline, server.role.sendOutput(followsLog(nowNanos), nowNanos));
+        return Math.min(deadline, sendToGateways(nowNanos));
     }
 
     @Override
@@ -215,21 +223,27 @@ public final class RelayNode implements Node {
         log.restart();
     }
 
+    /** A health report that is due waits up to a round for results, whose packets it then shares. */
     private long sendToGateways(long nowNanos) {
-        long healthIntervalNanos = context.ticks().getHealthIntervalNanos(nowNanos - server.window.getHeadNanos());
-        if (nowNanos < nextResultsNanos) {
-            return gateways.hasUrgentResults() || server.exchange.hasUnsentMerges()
-                    ? nextResultsNanos
-                    : Math.max(nextResultsNanos, lastHealthNanos + healthIntervalNanos);
+        TickPolicy ticks = context.ticks();
+        long healthIntervalNanos = ticks.getHealthIntervalNanos(nowNanos - server.window.getHeadNanos());
+        long healthDueNanos = lastHealthNanos == 0 ? 0 : lastHealthNanos + healthIntervalNanos;
+        boolean hasResults = gateways.hasUrgentResults() || server.exchange.hasUnsentMerges();
+        long dueNanos =
+                Math.max(gatewayGate.getDueNanos(), hasResults ? 0 : healthDueNanos + ticks.getRoundTimeoutNanos());
+        if (nowNanos < dueNanos) {
+            return dueNanos;
         }
         server.exchange.drainMerges();
         if (gateways.hasUrgentResults()) {
-            nextResultsNanos = nowNanos + context.ticks().getGatewayIntervalNanos(gateways.sendUrgentResults());
+            gatewayGate.onSent(ticks.getGatewayIntervalNanos(gateways.sendUrgentResults()), nowNanos);
         }
-        if (lastHealthNanos == 0 || nowNanos >= lastHealthNanos + healthIntervalNanos) {
-            lastHealthNanos = nowNanos;
-            gateways.sendHealth(server.peers.updateHealth(server.window, nowNanos), runtime);
+        if (nowNanos < healthDueNanos) {
+            return healthDueNanos + ticks.getRoundTimeoutNanos();
         }
-        return lastHealthNanos + healthIntervalNanos;
+        lastHealthNanos = nowNanos;
+        gateways.sendHealth(server.peers.updateHealth(server.window, nowNanos), runtime);
+        // The update may have added sections for replicas.
+        return nowNanos;
     }
 }

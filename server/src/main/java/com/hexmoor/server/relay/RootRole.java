@@ -15,6 +15,7 @@ import com.hexmoor.server.relay.limits.LinkQueues;
 import com.hexmoor.server.relay.limits.RelayLimits;
 import com.hexmoor.server.relay.peers.PublicationQueue;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
+import com.hexmoor.server.relay.timing.RoundGate;
 import com.hexmoor.server.relay.timing.TickPolicy;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -47,6 +48,9 @@ final class RootRole implements TreeRole {
 
         boolean needsRestart = true;
 
+        /** Whether the leaf has sent a message since the root's last votes. */
+        boolean hasAnswered;
+
         Leaf(Link link) {
             this.link = link;
             output = new SectionWriter(link, MessageType.EXCHANGE);
@@ -69,10 +73,17 @@ final class RootRole implements TreeRole {
     private final IsolationDetector isolation;
     private boolean hasIsolationChanged;
 
-    private long nextVoteNanos;
+    /** Opens once the root's own replicas and all of its leaves have answered. */
+    private final RoundGate voteGate;
+
+    /** Opens once the root has both sent and received votes, which confirms a round's outcomes. */
+    private final RoundGate leafGate;
+
+    private boolean isRoundAnswered;
+    private boolean hasSentVotes;
+    private boolean hasReceivedVotes;
     private long nextRootHeartbeatNanos;
     private long nextSharingNanos;
-    private long nextLeafTickNanos;
     private long nextHeartbeatNanos;
     private boolean sentFollowsLog;
 
@@ -82,6 +93,8 @@ final class RootRole implements TreeRole {
         this.limits = limits;
         this.ticks = ticks;
         this.rootLinks = rootLinks;
+        voteGate = new RoundGate(ticks);
+        leafGate = new RoundGate(ticks);
         isolation = new IsolationDetector(runtime);
         onClusterChanged();
     }
@@ -135,7 +148,10 @@ final class RootRole implements TreeRole {
         }
         SectionWriter.decodeSections(message, (kind, subject, body) -> {
             switch (kind) {
-                case FeedProtocol.VOTES -> evaluator.proposals.addVotes(root.voterIndex, body);
+                case FeedProtocol.VOTES -> {
+                    evaluator.proposals.addVotes(root.voterIndex, body);
+                    hasReceivedVotes = true;
+                }
                 case FeedProtocol.PUBLISH -> root.sharedOutcomes.add(Publication.decode(subject, body), nowNanos);
                 case FeedProtocol.STATUS -> {
                     if (body.readBoolean()) {
@@ -149,6 +165,7 @@ final class RootRole implements TreeRole {
     }
 
     private static void onLeafMessage(Leaf leaf, ByteReader message, long nowNanos) {
+        leaf.hasAnswered = true;
         SectionWriter.decodeSections(message, (kind, publisher, body) -> {
             switch (kind) {
                 case FeedProtocol.PUBLISH -> leaf.deferred.add(Publication.decode(publisher, body), nowNanos);
@@ -220,6 +237,11 @@ final class RootRole implements TreeRole {
     }
 
     @Override
+    public void onRoundAnswered() {
+        isRoundAnswered = true;
+    }
+
+    @Override
     public long sendOutput(boolean followsLog, long nowNanos) {
         boolean isIsolated = isolation.updateIsolation(followsLog, nowNanos);
         if (isIsolated != evaluator.isIsolated()) {
@@ -235,8 +257,8 @@ final class RootRole implements TreeRole {
             sendToRoots(output -> output.addSection(FeedProtocol.STATUS, FeedProtocol.NO_SUBJECT)
                     .writeBoolean(followsLog));
         }
-        long deadlineNanos = Math.min(sendToLeaves(followsLog, nowNanos), shareOutcomes(nowNanos));
-        return Math.min(Math.min(deadlineNanos, nextRootHeartbeatNanos), sendVotes(nowNanos));
+        long deadlineNanos = Math.min(sendVotes(nowNanos), shareOutcomes(ticks.getRoundTimeoutNanos(), nowNanos));
+        return Math.min(Math.min(deadlineNanos, nextRootHeartbeatNanos), sendToLeaves(followsLog, nowNanos));
     }
 
     @Override
@@ -267,7 +289,10 @@ final class RootRole implements TreeRole {
 
     private long sendToLeaves(boolean followsLog, long nowNanos) {
         ResultStream results = evaluator.leafResults;
-        long dueNanos = results.isEmpty() ? nextHeartbeatNanos : Math.min(nextLeafTickNanos, nextHeartbeatNanos);
+        if (hasSentVotes && (hasReceivedVotes || isIsolated())) {
+            leafGate.open();
+        }
+        long dueNanos = results.isEmpty() ? nextHeartbeatNanos : Math.min(leafGate.getDueNanos(), nextHeartbeatNanos);
         if (nowNanos < dueNanos && followsLog == sentFollowsLog) {
             return dueNanos;
         }
@@ -286,19 +311,24 @@ final class RootRole implements TreeRole {
             sendResults(leaf.output, results);
         }
         LinkQueues.enforceLimit(leaves, leaf -> leaf.link, limits.queuedBytes() / 2);
-        nextLeafTickNanos = nowNanos + (results.isEmpty() ? 0 : ticks.getTreeIntervalNanos());
+        if (!results.isEmpty()) {
+            leafGate.onSent(ticks.getTreeIntervalNanos(), nowNanos);
+            hasSentVotes = false;
+            hasReceivedVotes = false;
+        }
         nextHeartbeatNanos = nowNanos + FeedProtocol.getHeartbeatIntervalNanos(runtime.getCluster());
         sentFollowsLog = followsLog;
         results.clear();
         return nextHeartbeatNanos;
     }
 
-    private long shareOutcomes(long nowNanos) {
+    /** Waits delayNanos beyond the sharing interval, for votes whose packet the outcomes can share. */
+    private long shareOutcomes(long delayNanos, long nowNanos) {
         if (evaluator.sharedOutcomes.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        if (nowNanos < nextSharingNanos) {
-            return nextSharingNanos;
+        if (nowNanos < nextSharingNanos + delayNanos) {
+            return nextSharingNanos + delayNanos;
         }
         nextSharingNanos = nowNanos + SHARING_INTERVAL_NANOS;
         sendToRoots(output -> Publication.encodeRelayResults(output, evaluator.sharedOutcomes));
@@ -311,15 +341,22 @@ final class RootRole implements TreeRole {
         if (votes.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        if (nowNanos < nextVoteNanos) {
-            return nextVoteNanos;
+        if (isRoundAnswered && leaves.stream().allMatch(leaf -> leaf.hasAnswered)) {
+            voteGate.open();
         }
-        nextVoteNanos = nowNanos + ticks.getVoteIntervalNanos();
+        if (nowNanos < voteGate.getDueNanos()) {
+            return voteGate.getDueNanos();
+        }
+        voteGate.onSent(ticks.getVoteIntervalNanos(), nowNanos);
+        isRoundAnswered = false;
+        leaves.forEach(leaf -> leaf.hasAnswered = false);
+        hasSentVotes = true;
         sendToRoots(output -> votes.splitIntoParts(
                 output.getMaxPayloadBytes(),
                 part -> output.addSection(FeedProtocol.VOTES, FeedProtocol.NO_SUBJECT, part.getLength())
                         .writeBytes(part)));
         votes.clear();
+        shareOutcomes(0, nowNanos);
         return Long.MAX_VALUE;
     }
 

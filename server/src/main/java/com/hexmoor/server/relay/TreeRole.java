@@ -33,6 +33,9 @@ sealed interface TreeRole permits RootRole, LeafRole {
     /** Returns a position above which this relay and its root have kept every read that they were sent. */
     long getEvictedPosition();
 
+    /** Notes that the relay's own replicas have answered a round of slices. */
+    void onRoundAnswered();
+
     /** Sends what is due, and returns the time at which to call again at the latest. */
     long sendOutput(boolean followsLog, long nowNanos);
 

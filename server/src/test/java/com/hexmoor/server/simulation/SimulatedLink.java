@@ -52,6 +52,7 @@ final class SimulatedLink implements Link {
         }
         if (open) {
             inFlightBytes += length;
+            network.getSendListener().onSend(owner.getAddress(), peer);
             enqueuePacket(Arrays.copyOfRange(bytes, offset, offset + length));
         }
     }

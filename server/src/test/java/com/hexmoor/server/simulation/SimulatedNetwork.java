@@ -17,6 +17,12 @@ public final class SimulatedNetwork {
     private static final long KEEPALIVE_INTERVAL_NANOS = 500 * Scheduler.MILLISECOND;
     private static final long SILENCE_TIMEOUT_NANOS = 3 * Scheduler.SECOND;
 
+    /** Receives the addresses of each message when it is sent. */
+    @FunctionalInterface
+    public interface SendListener {
+        void onSend(int source, int target);
+    }
+
     private record Route(int source, int target) {}
 
     private final SimulatedCluster cluster;
@@ -24,6 +30,7 @@ public final class SimulatedNetwork {
     private final List<SimulatedLink> links = new ArrayList<>();
     private final Map<Route, Long> routeDelayNanos = new HashMap<>();
     private final Map<Route, Long> routeBacklogBytes = new HashMap<>();
+    private SendListener sendListener = (_, _) -> {};
     private int[][] blockCounts = {};
     private long[] extraLatencyNanos = {};
     private long meanLatencyNanos = 200 * Scheduler.MICROSECOND;
@@ -40,6 +47,14 @@ public final class SimulatedNetwork {
     /** Opens a link that the node sees as a client's. */
     public Link connectClient(int nodeIndex, Consumer<ByteReader> onMessage, Runnable onClosed) {
         return connect(new ClientOwner(onMessage, onClosed), nodeIndex);
+    }
+
+    public void setSendListener(SendListener sendListener) {
+        this.sendListener = sendListener;
+    }
+
+    SendListener getSendListener() {
+        return sendListener;
     }
 
     public long getMeanLatencyNanos() {

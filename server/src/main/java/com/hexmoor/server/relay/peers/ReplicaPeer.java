@@ -163,11 +163,20 @@ public final class ReplicaPeer {
         }
     }
 
-    public void recordExecution(long executedPosition, StageTimes stages, long nowNanos) {
+    /** Returns the end of the oldest slice that no publication has answered, or Long.MAX_VALUE. */
+    public long getOldestUnansweredPosition() {
+        return unansweredSlices.isEmpty() ? Long.MAX_VALUE : unansweredSlices.element().endPosition;
+    }
+
+    /** Returns the end of the newest slice that a publication at executedPosition answers, or 0. */
+    public long recordExecution(long executedPosition, StageTimes stages, long nowNanos) {
+        long answeredPosition = 0;
         while (!unansweredSlices.isEmpty() && unansweredSlices.element().endPosition <= executedPosition) {
             SentSlice sent = unansweredSlices.remove();
             stages.onExecuted(nowNanos - sent.sentNanos, Math.ceilDiv(sent.byteCount, TYPICAL_ITEM_BYTES));
+            answeredPosition = sent.endPosition;
         }
+        return answeredPosition;
     }
 
     public void setPublicationNumber(long newNumber) {

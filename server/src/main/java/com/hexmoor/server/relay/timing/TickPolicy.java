@@ -8,6 +8,8 @@ import com.hexmoor.server.messages.FeedProtocol;
  * Chooses how long a relay waits between two rounds of messages. A message costs far more than its bytes, so the wait is
  * in proportion to the messages of the last round. At a high rate it also follows the time that the replicas take to
  * answer: busy machines then get fewer and larger messages, and the wait stays a small part of the latency.
+ *
+ * <p>Those waits are minimums. While batches arrive steadily they are the clock: each starts a <i>round</i>, in which a peer gets one message.
  */
 public final class TickPolicy {
     private static final long MIN_RESULT_INTERVAL_NANOS = 500_000;
@@ -17,6 +19,9 @@ public final class TickPolicy {
     private static final double LOAD_NANOS_PER_RATE = 4;
 
     private static final long RATE_PERIOD_NANOS = 100_000_000;
+
+    /** Batches that are further apart on average are no clock. */
+    private static final long MAX_ROUND_INTERVAL_NANOS = 10_000_000;
 
     private static final long MIN_HEALTH_INTERVAL_NANOS = 25_000_000;
     private static final long MAX_HEALTH_INTERVAL_NANOS = 100_000_000;
@@ -28,6 +33,8 @@ public final class TickPolicy {
     private long loadIntervalNanos;
     private long periodStartNanos;
     private long periodOperationCount;
+    private long roundStartNanos;
+    private long smoothedRoundNanos = 2 * MAX_ROUND_INTERVAL_NANOS;
 
     public TickPolicy(ClusterConfig cluster) {
         messageIntervalNanos = FeedProtocol.getMessageIntervalNanos(cluster);
@@ -46,6 +53,33 @@ public final class TickPolicy {
 
     public void recordOperations(long operationCount) {
         periodOperationCount += operationCount;
+    }
+
+    /** Records a tick that sends the slices of new batches. */
+    public void recordRound(long nowNanos) {
+        long sampleNanos = Math.min(nowNanos - roundStartNanos, 2 * MAX_ROUND_INTERVAL_NANOS);
+        smoothedRoundNanos += (sampleNanos - smoothedRoundNanos) / 16;
+        roundStartNanos = nowNanos;
+    }
+
+    /**
+     * Returns how long output may wait for the next round, or 0 if batches do not arrive steadily. The time that replicas take
+     * to answer bounds it, so that a fast network keeps its latency.
+     */
+    public long getRoundTimeoutNanos() {
+        return smoothedRoundNanos > MAX_ROUND_INTERVAL_NANOS
+                ? 0
+                : Math.min(smoothedRoundNanos * 3 / 2, 2 * smoothedExecutionNanos);
+    }
+
+    /** Returns the time until which output may wait for the next round. */
+    public long getRoundDeadlineNanos() {
+        return roundStartNanos + getRoundTimeoutNanos();
+    }
+
+    /** Returns how long the first publication of a round waits for the others. */
+    public long getAnswerTimeoutNanos() {
+        return getRoundTimeoutNanos() / 4;
     }
 
     public void updateLoad(long nowNanos) {
