@@ -33,7 +33,7 @@ public record Backup(Manifest manifest, List<Archive> stores, List<String> damag
         }
     }
 
-    /** Reads the head of store. openStore takes the URL of a store from which that cluster still inherits objects. */
+    /** Reads the head of store, with the final state of an acknowledged fence. openStore takes the URL of a store from which that cluster still inherits objects. */
     public static Backup readHead(Archive store, Function<String, Archive> openStore) {
         ManifestStore.Head head = ManifestStore.findHead(store);
         Manifest manifest = head == null ? null : head.manifest();
@@ -45,7 +45,9 @@ public record Backup(Manifest manifest, List<Archive> stores, List<String> damag
         Stream<Archive> inheritedStores =
                 RestoreOrigins.listSourceUrls(origin).stream().map(openStore);
         return new Backup(
-                manifest.toBuilder().setOrigin(origin).build(),
+                FinalStates.applyFinalState(manifest, store).toBuilder()
+                        .setOrigin(origin)
+                        .build(),
                 Stream.concat(Stream.of(store), inheritedStores).toList(),
                 head.isDamaged()
                         ? List.of("archive object " + ManifestStore.formatKey(head.number())

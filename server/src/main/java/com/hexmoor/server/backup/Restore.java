@@ -94,9 +94,10 @@ public final class Restore {
         }
     }
 
-    /** Returns whether backup may give a later position or newer tokens than point has. */
+    /** Returns whether backup may give a later position, newer tokens or a newer layout than point has. */
     public static boolean hasAdvanced(Backup backup, RestorePoint point, ItemMapper mapper) {
         return !backup.manifest().getTokens().equals(point.source().getTokens())
+                || !backup.manifest().getLayout().equals(point.source().getLayout())
                 || findReachablePosition(backup, mapper) > point.position();
     }
 

@@ -26,6 +26,9 @@ public final class ClusterVersion {
     /** The first version in which a token names the member_admin tokens that created it. */
     public static final int TOKEN_ANCESTORS = 5;
 
+    /** The first version in which the acknowledgement of a fence has the log's tokens and layout. */
+    public static final int FENCE_FINAL_STATE = 5;
+
     private ClusterVersion() {}
 
     /** Returns why this release cannot run with clusterVersion, or null. */

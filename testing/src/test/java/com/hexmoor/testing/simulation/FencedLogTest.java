@@ -3,18 +3,25 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
+import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.tokens.Token;
+import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.objects.manifest.FenceObjects;
 import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.schema.FenceAcknowledgement;
-import com.hexmoor.server.simulation.ExpectedFailure;
+import com.hexmoor.server.schema.Manifest;
 import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -193,7 +200,6 @@ class FencedLogTest {
     }
 
     @Test
-    @ExpectedFailure("the restored position")
     void lastTransferOfANewPrincipalIsRestored() {
         requireCompleteRestore(commitBeforeReadingFence(true));
     }
@@ -201,6 +207,85 @@ class FencedLogTest {
     @Test
     void lastTransferOfAnArchivedPrincipalIsRestored() {
         requireCompleteRestore(commitBeforeReadingFence(false));
+    }
+
+    /** Replicas that restart ask for their roots after the leader has read the fence, as those of a very recent ledger do. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ledgerAddedAfterTheLastManifestIsRestored(boolean restartsReplicas) {
+        cluster.runFor(10);
+        ManifestStore.writeFence(store, SUCCESSOR);
+        store.setFailureProbability(1);
+        var reconfiguration = new Reconfiguration(cluster.context, cluster.started.workload, 1);
+        reconfiguration.changeLayout(layout -> LayoutChanges.addLedger(layout, "CHF", List.of()), () -> {});
+        reconfiguration.requireFinished();
+        cluster.runFor(5);
+        List<SimulatedClient.Call> calls = reconfiguration.useLedger("CHF");
+        cluster.waitUntil("the calls finish", () -> calls.stream().allMatch(SimulatedClient.Call::isFinished));
+        List<SimulatedMachine> hosts = cluster.context.findMachines(node -> node.role() == Role.LEDGER);
+        if (restartsReplicas) {
+            hosts.forEach(SimulatedMachine::crash);
+        }
+        store.setFailureProbability(0);
+        cluster.runFor(10);
+        if (restartsReplicas) {
+            hosts.forEach(host -> host.start(NodeFactory::createNode));
+            cluster.runFor(20);
+        }
+
+        requireCompleteRestore(cluster);
+        SimulationContext restored = SimulatedRestores.restoreCluster(cluster.context, store);
+        new Supervisor(restored).restoreAll();
+        restored.getScheduler().runFor(10 * SECOND);
+        List<Long> accounts = AccountUniverse.FUNDED_ACCOUNTS;
+        assertThat(new BlockingClient(restored, ClusterGenerator.ADMIN_TOKEN)
+                        .submitOperation(
+                                Transfer.of(new TransferId(7, 8), "CHF", accounts.getFirst(), accounts.getLast(), 1)))
+                .matches(result -> result.isCommitted() && result.position() > cluster.started.getDecidedPosition());
+    }
+
+    @Test
+    void revocationAfterTheLastManifestEndsOnlyThatToken() {
+        long account = AccountUniverse.FUNDED_ACCOUNTS.getFirst();
+        ApprovalRestoreTest.createToken(cluster.context, "kept", account);
+        ApprovalRestoreTest.createToken(cluster.context, "revoked", account);
+        cluster.runFor(10);
+        TokenTable archived = Manifests.decodeTokens(ManifestStore.writeFence(store, SUCCESSOR));
+        long revokedId = archived.getValidTokens(archived.findPrincipalNumber("revoked"))
+                .getFirst()
+                .id();
+        store.setFailureProbability(1);
+        new BlockingClient(cluster.context, ClusterGenerator.ADMIN_TOKEN)
+                .sendRequest(new Request.RevokeToken(Long.toString(revokedId)));
+        store.setFailureProbability(0);
+        cluster.runFor(10);
+
+        assertThat(SimulatedRestores.findPoint(SimulatedRestores.readBackup(store))
+                        .tokens()
+                        .streamValidTokens(0))
+                .map(Token::principal)
+                .contains("kept")
+                .doesNotContain("revoked");
+    }
+
+    @Test
+    void finalStateOfALogWithoutTheLastManifestIsIgnored() {
+        SimulatedArchive archive =
+                commitBeforeReadingFence(true).context.getCluster().getArchive();
+        FenceAcknowledgement.Builder acknowledgement = removeAcknowledgement(archive);
+        Manifest expected = SimulatedRestores.readBackup(archive).manifest();
+        acknowledgement.setFinalState(acknowledgement.getFinalState().toBuilder()
+                .clearManifestHashes()
+                .addManifestHashes(ByteString.copyFromUtf8("other")));
+        FenceObjects.writeAcknowledgement(archive, acknowledgement.build());
+
+        assertThat(SimulatedRestores.readBackup(archive).manifest()).isEqualTo(expected);
+    }
+
+    static FenceAcknowledgement.Builder removeAcknowledgement(SimulatedArchive archive) {
+        FenceAcknowledgement acknowledgement = Objects.requireNonNull(FenceObjects.readAcknowledgement(archive));
+        archive.delete(FenceObjects.ACKNOWLEDGEMENT_KEY);
+        return acknowledgement.toBuilder();
     }
 
     private static void requireCompleteRestore(DamageCluster source) {

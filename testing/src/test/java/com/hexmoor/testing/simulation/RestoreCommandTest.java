@@ -29,6 +29,7 @@ import com.hexmoor.server.process.tls.CertificateAuthority;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.schema.FenceAcknowledgement;
 import com.hexmoor.server.schema.Manifest;
+import com.hexmoor.server.simulation.SimulatedArchive;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -690,9 +691,25 @@ class RestoreCommandTest {
     }
 
     @Test
-    void unknownPrincipalIsNamedWithoutAdviceToRetry() throws IOException {
+    void principalOfTheAcknowledgementIsRestored() throws IOException {
         DamageCluster cluster = FencedLogTest.commitBeforeReadingFence(true);
         writeArchive("member", cluster.context.getCluster().getArchive().getObjects());
+
+        assertThat(runRestore(0, "member", "first", "--take-over"))
+                .contains("restored at position " + cluster.started.getDecidedPosition() + "\n");
+    }
+
+    /** The acknowledgement is that of cluster version 4. */
+    @Test
+    void unknownPrincipalIsNamedWithoutAdviceToRetry() throws IOException {
+        SimulatedArchive archive = FencedLogTest.commitBeforeReadingFence(true)
+                .context
+                .getCluster()
+                .getArchive();
+        FenceObjects.writeAcknowledgement(
+                archive,
+                FencedLogTest.removeAcknowledgement(archive).clearFinalState().build());
+        writeArchive("member", archive.getObjects());
 
         assertThat(runRestore(1, "member", "first", "--take-over"))
                 .contains("a principal that the archived tokens lack", "another attempt gives the same position")

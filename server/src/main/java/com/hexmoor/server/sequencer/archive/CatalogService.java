@@ -44,7 +44,7 @@ public final class CatalogService {
     /** Null unless this sequencer leads. */
     private @Nullable Proposer proposer;
 
-    /** Null unless this sequencer leads a verified log. */
+    /** Null unless this sequencer leads a verified log, or did so until a fence: a replica needs its roots for its last uploads. */
     private @Nullable RootCollector roots;
 
     private long nextUpdateNanos;
@@ -154,7 +154,7 @@ public final class CatalogService {
         if (proposer != null && isVerifiedLeader && catalog.getBranchId() != 0) {
             roots = roots == null ? new RootCollector(runtime) : roots;
             advanceCatalog(proposer, roots, nowNanos);
-        } else {
+        } else if (rollbackCheck.findSuccessorId(getNewestState()).isEmpty()) {
             roots = null;
         }
     }

@@ -1,5 +1,10 @@
 package com.hexmoor.server.sequencer.archive;
 
+import com.google.protobuf.ByteString;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.ClusterVersion;
+import com.hexmoor.server.cluster.Layout;
+import com.hexmoor.server.messages.SchemaMessages;
 import com.hexmoor.server.objects.manifest.FenceObjects;
 import com.hexmoor.server.runtime.Archive;
 import com.hexmoor.server.runtime.ArchiveException;
@@ -7,6 +12,8 @@ import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.schema.FenceAcknowledgement;
+import com.hexmoor.server.schema.FinalState;
+import com.hexmoor.server.sequencer.state.LogCatalog;
 import com.hexmoor.server.sequencer.state.SequencerState;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -41,16 +48,31 @@ final class FenceWatch {
         if (successorId.isEmpty()) {
             startCall(nowNanos, () -> readNotice(store), () -> onNotice.accept(successorId));
         } else if (!committedState.getCatalog().getSuccessorId().isEmpty()) {
-            FenceAcknowledgement acknowledgement = FenceAcknowledgement.newBuilder()
-                    .setLogId(committedState.getLogId())
-                    .setPosition(committedState.getPosition())
-                    .build();
+            FenceAcknowledgement acknowledgement = createAcknowledgement(committedState);
             BooleanSupplier write = () -> {
                 FenceObjects.writeAcknowledgement(store, acknowledgement);
                 return true;
             };
             startCall(nowNanos, write, () -> isAcknowledged = true);
         }
+    }
+
+    private static FenceAcknowledgement createAcknowledgement(SequencerState state) {
+        FenceAcknowledgement.Builder acknowledgement =
+                FenceAcknowledgement.newBuilder().setLogId(state.getLogId()).setPosition(state.getPosition());
+        Layout layout = state.getLayout();
+        if (layout != null && layout.clusterVersion() >= ClusterVersion.FENCE_FINAL_STATE) {
+            LogCatalog catalog = state.getCatalog();
+            acknowledgement.setFinalState(FinalState.newBuilder()
+                    .addManifestHashes(catalog.getSummary().getHash())
+                    .addManifestHashes(catalog.getManifest().getParentHash())
+                    .setTimeMillis(state.getTimeMillis())
+                    .setTokens(state.getTokens().toBytes())
+                    .addAllAdminTokenHashes(state.getAdminTokenHashes())
+                    .setLayout(ByteString.copyFrom(layout.toBytes()))
+                    .setLineage(SchemaMessages.toField(state.getLineage().encode(new ByteWriter()))));
+        }
+        return acknowledgement.build();
     }
 
     private boolean readNotice(Archive store) {
