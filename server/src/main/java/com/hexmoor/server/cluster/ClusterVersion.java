@@ -29,6 +29,9 @@ public final class ClusterVersion {
     /** The first version in which the acknowledgement of a fence has the log's tokens and layout. */
     public static final int FENCE_FINAL_STATE = 5;
 
+    /** The first version in which the receiver of a snapshot marks its id digests, and derives its own. */
+    public static final int INHERITED_DIGEST_MARKERS = 5;
+
     private ClusterVersion() {}
 
     /** Returns why this release cannot run with clusterVersion, or null. */

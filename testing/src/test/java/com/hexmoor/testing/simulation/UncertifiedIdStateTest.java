@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.assertj.core.util.introspection.FieldSupport;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -68,12 +69,45 @@ class UncertifiedIdStateTest {
         requireDuplicates(fault);
     }
 
-    private void plantFault(Fault fault) {
+    @Test
+    void rebuiltReplicaDerivesItsOwnDigests() {
+        archiveTransfers(Fault.DIGEST);
+        SimulatedMachine rebuilt = cluster.replicas.get(1);
+        List<String> earlierNames = cluster.replicas.stream()
+                .flatMap(machine -> listDigestNames(machine).stream())
+                .toList();
+
+        cluster.restartWithEmptyDisk(rebuilt);
+        cluster.waitUntilReady(rebuilt);
+        submitTransfers(Fault.DIGEST, 1000, 1010);
+        cluster.runFor(10);
+
+        assertThat(cluster.findEvents(rebuilt, "snapshot_installed")).isNotEmpty();
+        assertThat(listDigestNames(rebuilt)).isNotEmpty().doesNotContainAnyElementsOf(earlierNames);
+        faulty.crash();
+        cluster.runFor(5);
+        cluster.context.getCluster().getArchive().setFailureProbability(1);
+        assertThat(submitTransfers(Fault.DIGEST, 300, 350))
+                .allMatch(call -> call.getLastResult().duplicate());
+    }
+
+    private static List<String> listDigestNames(SimulatedMachine machine) {
+        return machine.getDisk().listPaths().stream()
+                .filter(path -> path.contains("USD") && path.endsWith(".claims"))
+                .map(path -> path.substring(path.lastIndexOf('/') + 1))
+                .toList();
+    }
+
+    private void archiveTransfers(Fault fault) {
         for (int start = 1; start < 1000; start += 100) {
             submitTransfers(fault, start, Math.min(1000, start + 100));
             cluster.runFor(1);
         }
         cluster.runFor(10);
+    }
+
+    private void plantFault(Fault fault) {
+        archiveTransfers(fault);
         if (fault == Fault.INTERVAL) {
             Replica replica = ReplicaMemory.findReplica(faulty, 0).orElseThrow().replica();
             for (String owner : List.of("partitions.catalog.intervals", "view.sealedIntervals")) {

@@ -23,6 +23,9 @@ final class ClaimDigests {
     /** In the order of their positions. The list is replaced under this object's lock, so that readers can retain a file. */
     private List<DigestFile> files = List.of();
 
+    /** They stay live until the first {@link #doWork}, so that the directory retains them for the manifest that names them. */
+    private List<DigestFile> inheritedFiles = List.of();
+
     private long position;
     private @Nullable DigestWriter mergeWriter;
     private volatile @Nullable CorruptDataException corruption;
@@ -32,11 +35,17 @@ final class ClaimDigests {
         mergeQueue = new StorageQueue(runtime, "id-digest-merge");
     }
 
+    /** Uses no file if they are {@link InheritedDigests}, so that the builder derives them again. */
     void openFiles(IdManifest manifest) {
-        position = manifest.digestPosition;
-        setFiles(manifest.digestLayouts.stream()
+        List<DigestFile> opened = manifest.digestLayouts.stream()
                 .map(layout -> new DigestFile(directory.openLiveFile(layout.getName()), layout))
-                .toList());
+                .toList();
+        if (opened.stream().anyMatch(file -> directory.hasFile(InheritedDigests.formatMarkerName(file.file().name)))) {
+            inheritedFiles = opened;
+        } else {
+            position = manifest.digestPosition;
+            setFiles(opened);
+        }
     }
 
     void encode(ByteWriter out) {
@@ -87,6 +96,8 @@ final class ClaimDigests {
         if (exception != null) {
             throw exception;
         }
+        inheritedFiles.forEach(file -> directory.removeLiveFile(file.file()));
+        inheritedFiles = List.of();
         List<DigestFile> current = getFiles();
         for (int start = 0; mergeWriter == null && start + MERGE_FILE_COUNT <= current.size(); start++) {
             // Levels never rise with the index.

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives {@link ClaimDigests} from records that equal the archive's, normally before they leave the local disk. A snapshot passes the
- * result to siblings, which cannot confirm it, so each file is compared with a second derivation.
+ * Derives {@link ClaimDigests} from records that equal the archive's, normally before they leave the local disk. No sibling can
+ * confirm the result, so each file is compared with a second derivation, and the receiver of a snapshot derives its own.
  */
 final class DigestBuilder {
 

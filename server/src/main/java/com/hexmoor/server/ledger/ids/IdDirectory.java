@@ -92,6 +92,10 @@ final class IdDirectory {
         return file;
     }
 
+    boolean hasFile(String name) {
+        return disk.exists(getPath(name));
+    }
+
     /** Opens a file that the restored manifest names. */
     IdFile openLiveFile(String name) {
         IdFile file = openFile(name);
@@ -140,7 +144,7 @@ final class IdDirectory {
         }
     }
 
-    /** Deletes the files that are neither live nor accepted by isKept, and returns the accepted ones. */
+    /** Deletes the files that are neither live, the marker of a live one, nor accepted by isKept, and returns the accepted ones. */
     List<String> deleteUnknownFiles(Predicate<String> isKept) {
         retainFiles(List.copyOf(liveFiles));
         confirmedNames = lastManifestNames;
@@ -148,7 +152,7 @@ final class IdDirectory {
         for (String name : disk.list(path)) {
             if (isKept.test(name)) {
                 keptNames.add(name);
-            } else if (!retainedNames.contains(name)) {
+            } else if (!retainedNames.contains(InheritedDigests.removeMarkerSuffix(name))) {
                 disk.delete(getPath(name));
             }
         }

@@ -1,9 +1,12 @@
 package com.hexmoor.server.ledger.lifecycle;
 
+import com.hexmoor.server.cluster.ClusterVersion;
+import com.hexmoor.server.ledger.ids.InheritedDigests;
 import com.hexmoor.server.ledger.input.HeapBudget;
 import com.hexmoor.server.ledger.recovery.ConservationCheck;
 import com.hexmoor.server.ledger.recovery.Generation;
 import com.hexmoor.server.ledger.recovery.ReplicaDirectory;
+import com.hexmoor.server.ledger.recovery.ReplicaPart;
 import com.hexmoor.server.runtime.BackgroundQueue;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
@@ -85,10 +88,15 @@ final class ReplicaLoader {
             Runnable prepareFiles,
             Consumer<Replica> onOpened,
             Consumer<CorruptDataException> onCorrupt) {
+        boolean marksDigests =
+                runtime.getCluster().layout().clusterVersion() >= ClusterVersion.INHERITED_DIGEST_MARKERS;
         loadReplica(
                 generation,
                 () -> {
                     prepareFiles.run();
+                    if (marksDigests) {
+                        InheritedDigests.markFiles(runtime.getDisk(), generation.getDirectory(ReplicaPart.IDS));
+                    }
                     return LoadedCheckpoint.load(runtime, generation, true);
                 },
                 loaded -> directory.adoptGeneration(generation, () -> createReplica(loaded)),

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -102,7 +102,6 @@ class ClaimDigestsTest {
 
     /** The restart opens the files as the receiver of a snapshot does. Their source has twice derived another outcome than the records have. */
     @Test
-    @ExpectedFailure("the outcome in an inherited digest")
     void copyDoesNotInheritAWrongDigest() {
         requireRecordOutcomeAfterRestart(Outcome.EXPIRED);
     }
@@ -112,11 +111,35 @@ class ClaimDigestsTest {
         requireRecordOutcomeAfterRestart(Outcome.COMMITTED);
     }
 
+    @Test
+    void inheritedDigestsStayUnusedAfterARestartAndOwnOnesAreKept() {
+        addArchivedIds(IdPattern.RANDOM, 2);
+        List<String> inheritedPaths = fixture.listFiles(DigestFile.SUFFIX);
+        InheritedDigests.markFiles(fixture.harness.getDisk(), IdIndexFixture.DIRECTORY);
+        fixture.lostPosition = 100;
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            fixture.restartAfterPowerLoss();
+            fixture.harness.runFor(10 * Scheduler.SECOND);
+            assertThat(fixture.archivedOutcomes.applyAsInt(1)).isEqualTo(Outcome.UNDECIDED);
+            assertThat(fixture.index.pollStatus().lacksDigests()).isTrue();
+        }
+
+        fixture.lostPosition = 0;
+        fixture.harness.runFor(40 * Scheduler.SECOND);
+        fixture.completeCheckpoint();
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.archivedOutcomes.applyAsInt(1)).isEqualTo(Outcome.COMMITTED);
+        assertThat(fixture.listFiles(DigestFile.SUFFIX)).doesNotContainAnyElementsOf(inheritedPaths);
+        assertThat(fixture.listFiles(".inherited")).isEmpty();
+    }
+
     private void requireRecordOutcomeAfterRestart(int derivedOutcome) {
         fixture.recordOutcome = derivedOutcome;
         addArchivedIds(IdPattern.RANDOM, 2);
         fixture.completeCheckpoint();
         fixture.recordOutcome = Outcome.COMMITTED;
+        InheritedDigests.markFiles(fixture.harness.getDisk(), IdIndexFixture.DIRECTORY);
         fixture.restartAfterPowerLoss();
         fixture.harness.runFor(600 * Scheduler.SECOND);
 
