@@ -6,7 +6,9 @@ import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.SettingKeys;
+import com.hexmoor.server.objects.manifest.Heartbeat;
 import com.hexmoor.server.objects.manifest.ManifestStore;
+import com.hexmoor.server.process.NetworkNamespace;
 import com.hexmoor.server.runtime.ArchiveException;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -46,10 +48,11 @@ final class ClusterActivity {
                 Math.max(MIN_SILENCE.toMillis(), configuration.settings().get(SettingKeys.ARCHIVE_INTERVAL_MILLIS)));
     }
 
-    /** Returns whether the cluster has loopback addresses and a file: store, and so belongs to this machine. */
+    /** Returns whether the cluster has loopback addresses, a file: store and no heartbeat of another network namespace, so that its ports can be probed. */
     boolean isLocal() {
         return ArchiveUrl.parse(cluster.url()) instanceof ArchiveUrl.Directory
-                && configuration.findActiveNodes().stream().allMatch(NodeConfig::isLoopback);
+                && configuration.findActiveNodes().stream().allMatch(NodeConfig::isLoopback)
+                && !Heartbeat.mayBeFromOtherNamespace(cluster.store(), NetworkNamespace.CURRENT_ID);
     }
 
     /** Returns whether a loopback port of a node with role may be open. It contacts no other machine. */

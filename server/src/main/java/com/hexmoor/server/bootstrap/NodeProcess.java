@@ -16,6 +16,7 @@ import com.hexmoor.server.monitoring.ControlServer;
 import com.hexmoor.server.monitoring.OperationsRoutes;
 import com.hexmoor.server.monitoring.TokenChecker;
 import com.hexmoor.server.process.EventLog;
+import com.hexmoor.server.process.NetworkNamespace;
 import com.hexmoor.server.process.NodeLoop;
 import com.hexmoor.server.process.SoftHeapLimit;
 import com.hexmoor.server.process.ThreadedBackgroundQueue;
@@ -353,6 +354,11 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
     @Override
     public boolean hasPeerArchive(int peer) {
         return membership.hasPeerArchive(peer);
+    }
+
+    @Override
+    public String getNetworkNamespaceId() {
+        return NetworkNamespace.CURRENT_ID;
     }
 
     @Override

@@ -32,6 +32,9 @@ public final class ClusterVersion {
     /** The first version in which the receiver of a snapshot marks its id digests, and derives its own. */
     public static final int INHERITED_DIGEST_MARKERS = 5;
 
+    /** The first version in which the archive's heartbeat names the sequencers' network namespace. */
+    public static final int HEARTBEAT_NAMESPACE = 5;
+
     private ClusterVersion() {}
 
     /** Returns why this release cannot run with clusterVersion, or null. */

@@ -44,6 +44,11 @@ public interface NodeRuntime {
         return false;
     }
 
+    /** Returns an id of the network namespace in which this node has its loopback addresses, or an empty string if it is unknown. */
+    default String getNetworkNamespaceId() {
+        return "";
+    }
+
     /** On a sequencer, tells every node that the committed log has the branch with branchId. */
     default void announceBranch(long branchId) {}
 

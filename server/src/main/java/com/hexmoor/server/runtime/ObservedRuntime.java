@@ -68,6 +68,11 @@ public final class ObservedRuntime implements NodeRuntime {
     }
 
     @Override
+    public String getNetworkNamespaceId() {
+        return parent.getNetworkNamespaceId();
+    }
+
+    @Override
     public long getNanoTime() {
         return parent.getNanoTime();
     }

@@ -18,12 +18,14 @@ import com.hexmoor.server.objects.ChecksummedObjects;
 import com.hexmoor.server.objects.ObjectReader;
 import com.hexmoor.server.objects.ObjectRef;
 import com.hexmoor.server.objects.manifest.FenceObjects;
+import com.hexmoor.server.objects.manifest.Heartbeat;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.manifest.RestoreOrigins;
 import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.objects.tree.LedgerTree;
 import com.hexmoor.server.objects.tree.TreeEntry;
+import com.hexmoor.server.process.NetworkNamespace;
 import com.hexmoor.server.process.archive.Archives;
 import com.hexmoor.server.process.tls.CertificateAuthority;
 import com.hexmoor.server.runtime.Archive;
@@ -652,6 +654,21 @@ class RestoreCommandTest {
 
         assertThat(SimulatedRestores.readBackup(source).manifest().getSuccessorClusterId())
                 .isEmpty();
+    }
+
+    /** The source's ports refuse connections in this namespace, and its heartbeat has stalled. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void silentSourceIsFencedOnlyFromItsOwnNetworkNamespace(boolean hasSameNamespace) throws IOException {
+        runRestore(0, "old", "first");
+        Archive source = openNewArchive("first");
+        new Heartbeat(1, hasSameNamespace ? NetworkNamespace.CURRENT_ID : "other/net:[1]").writeTo(source);
+
+        assertThat(runCommand(hasSameNamespace ? 0 : 1, "second", listSameStoreOptions("first")))
+                .contains(hasSameNamespace ? "has stopped" : "may still be in use");
+
+        assertThat(Manifests.isFence(SimulatedRestores.readBackup(source).manifest()))
+                .isEqualTo(hasSameNamespace);
     }
 
     /** No host of the source is contacted. */

@@ -1,5 +1,6 @@
 package com.hexmoor.server.sequencer.archive;
 
+import com.hexmoor.server.cluster.ClusterVersion;
 import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.runtime.Archive;
@@ -113,7 +114,10 @@ final class ManifestPublisher {
                 mayCreateDirectory,
                 head == null,
                 scan,
-                runtime.getRandom().nextLong(1, Long.MAX_VALUE));
+                runtime.getRandom().nextLong(1, Long.MAX_VALUE),
+                runtime.getCluster().layout().clusterVersion() >= ClusterVersion.HEARTBEAT_NAMESPACE
+                        ? runtime.getNetworkNamespaceId()
+                        : "");
         queue.compute(() -> poll.pollStore(store), result -> finishPoll(poll, result, restartTerm));
     }
 

@@ -1,7 +1,6 @@
 package com.hexmoor.server.sequencer.archive;
 
-import com.hexmoor.protocol.codec.ByteWriter;
-import com.hexmoor.server.objects.ChecksummedObjects;
+import com.hexmoor.server.objects.manifest.Heartbeat;
 import com.hexmoor.server.objects.manifest.ManifestStore;
 import com.hexmoor.server.objects.manifest.Manifests;
 import com.hexmoor.server.objects.manifest.RestoreOrigins;
@@ -20,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayCreateDirectory whether a missing directory is created as a provisional store
  * @param stopsAtForeignHint whether a hint outside the lineage ends the poll, so that a slow store's conflict is reported at once
  * @param nonce a positive random number, for the heartbeat and the id of a new store
+ * @param networkNamespaceId see {@link Heartbeat}
  */
 record StorePoll(
         LogCatalog catalog,
@@ -27,7 +27,8 @@ record StorePoll(
         boolean mayCreateDirectory,
         boolean stopsAtForeignHint,
         UploadScan scan,
-        long nonce) {
+        long nonce,
+        String networkNamespaceId) {
     /**
      * What a poll has read.
      *
@@ -82,7 +83,7 @@ record StorePoll(
         long storeId = StoreId.NONE;
         if (isWritable) {
             storeId = StoreId.readOrCreate(store, nonce);
-            ChecksummedObjects.write(store, ManifestStore.HEARTBEAT_KEY, new ByteWriter().writeLong(nonce));
+            new Heartbeat(nonce, networkNamespaceId).writeTo(store);
         }
         boolean isDamaged =
                 head != null && (head.isDamaged() || ManifestStore.readManifest(store, head.number()) == null);
