@@ -15,7 +15,7 @@ Every other source, and each of formats 2 and 3, needs `--take-over`, or becomes
 - A refused connection to another machine: a firewall gives the same answer.
 - The locks of the data directories: the archive does not name them, and a probe that takes one can fail a starting node.
 
-**Limit.** A loopback cluster in another network namespace or on another machine, whose `file:` store is shared with this one, looks stopped if its heartbeat also stalls for an interval.
+**Limit.** A loopback cluster in another network namespace or on another machine, whose `file:` store is shared with this one, looked stopped if its heartbeat also stalled for an interval. [A later fix](restore-from-another-network-namespace.md) ended that.
 
 **Cost.** A lost cluster of several machines, or with an `s3:` archive, needs `--take-over`, which the runbook already gave.
 

@@ -52,6 +52,7 @@ public final class Restore {
     private final Layout layout;
     private final List<LedgerSource> allLedgers;
     private final Set<String> damage = Collections.synchronizedSet(new TreeSet<>());
+    private final boolean hasUnreadableTree;
 
     // Each loss lowers one of these limits.
     private long maxPosition;
@@ -65,8 +66,9 @@ public final class Restore {
         reconciler = new Reconciler(
                 target, backup.stores().stream().map(ObjectSource::ofStore).toList());
         layout = Manifests.decodeLayout(backup.manifest());
-        damage.addAll(backup.damage());
         allLedgers = loadLedgers(backup, mapper, damage::add);
+        hasUnreadableTree = !damage.isEmpty();
+        damage.addAll(backup.damage());
         // An added ledger without any root is left out, with those after it.
         maxLedgerCount = (int) allLedgers.stream()
                 .takeWhile(ledger -> ledger.hasHistory() || !mayBeAdded(ledger.ledger()))
@@ -128,12 +130,18 @@ public final class Restore {
 
     private IllegalArgumentException createFailure(String cause) {
         List<String> codes = damage.isEmpty() ? List.of() : backup.listUncopiedLedgers();
+        if (!codes.isEmpty()) {
+            return new IllegalArgumentException(cause + "; the objects of " + String.join(", ", codes)
+                    + " were uploaded before archive_url changed or this store was emptied, and no replica has copied them all:"
+                    + " copy the objects of the previous store to this one");
+        }
+        // A copied store has the id of its original, so no manifest tells in which of the two a root is.
         return new IllegalArgumentException(
-                codes.isEmpty()
+                hasUnreadableTree
                         ? cause
-                        : cause + "; the objects of " + String.join(", ", codes)
-                                + " were uploaded before archive_url changed or this store was emptied, and no replica has copied them all:"
-                                + " copy the objects of the previous store to this one");
+                                + "; if a change of archive_url was in progress, each store has a part of the objects: copy"
+                                + " those that the new store lacks from the previous one, and restore from the new one"
+                        : cause);
     }
 
     private boolean mayBeAdded(int ledger) {

@@ -1,6 +1,7 @@
 package com.hexmoor.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.NodeFactory;
@@ -54,6 +55,23 @@ class ArchiveUrlChangeTest {
         assertThat(listProblemsAndWarnings()).isEmpty();
         oldStore.getObjects().clear();
         cluster.auditCluster();
+    }
+
+    /** Two zones of USD upload to the new store and all of EUR to the previous one, and sequencers publish to both. */
+    @Test
+    void restoreDuringTheChangeAsksForTheObjectsOfBothStores() {
+        changeUrl(
+                cluster.context.findMachines(node -> node.zone() < 2
+                        && (node.role() == Role.SEQUENCER || node.ledgers().contains(0))),
+                NEW_URL,
+                100);
+
+        assertThat(List.of(oldStore, newStore))
+                .allSatisfy(store -> assertThatThrownBy(() -> SimulatedRestores.findPosition(store))
+                        .hasMessageContaining("copy those that the new store lacks from the previous one"));
+
+        oldStore.getObjects().forEach(newStore.getObjects()::putIfAbsent);
+        assertThat(SimulatedRestores.findPosition(newStore)).isEqualTo(cluster.started.getDecidedPosition());
     }
 
     @Test
