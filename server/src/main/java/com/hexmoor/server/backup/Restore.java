@@ -177,8 +177,7 @@ public final class Restore {
             notes.add("the ledgers " + layout.ledgers().subList(results.size(), allLedgers.size())
                     + " were added after the position, and are left out");
         }
-        TokenTable tokens = selectTokens(results.size(), findTokenPosition(ledgers, position), notes)
-                .skipLostIds();
+        TokenTable tokens = selectTokens(results.size(), findTokenPosition(ledgers, position), notes);
         return new RestorePoint(
                 backup.manifest(),
                 tokens,

@@ -44,7 +44,8 @@ public record RestorePoint(
         if (isRehearsal) {
             unfencedIds.add(source.getClusterId());
         }
-        Manifest.Builder manifest = Manifests.createBuilder(cluster, tokens, source.getAdminTokenHashesList())
+        TokenTable initialTokens = tokens.skipLostIds(cluster.clusterId());
+        Manifest.Builder manifest = Manifests.createBuilder(cluster, initialTokens, source.getAdminTokenHashesList())
                 .setNumber(Manifests.FIRST_NUMBER)
                 .setPosition(position)
                 .setTimeMillis(timeMillis)
@@ -58,7 +59,7 @@ public record RestorePoint(
                         .addAllPendingSources(source.getOrigin().getPendingSourcesList())
                         .setIsRehearsal(!unfencedIds.isEmpty())
                         .addAllUnfencedClusterIds(unfencedIds)
-                        .setTokenVersion(tokens.getVersion()));
+                        .setTokenVersion(initialTokens.getVersion()));
         trees.forEach(tree -> manifest.addRoots(LedgerRoot.newBuilder()
                 .setRoot(tree.getRoot().toProto())
                 .setPosition(position)

@@ -13,6 +13,7 @@ import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Pem;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.tokens.TokenTable;
 import com.hexmoor.server.ledger.archive.ArchivedSnapshot;
 import com.hexmoor.server.objects.ChecksummedObjects;
 import com.hexmoor.server.objects.ObjectReader;
@@ -114,6 +115,20 @@ class RestoreCommandTest {
         assertThat(runRestore(0, "first", "second")).contains("restored at position " + position);
 
         assertThat(loadNewTree("second").findLast(EntryKind.SNAPSHOT)).isNotNull();
+    }
+
+    @Test
+    void twoRestoresOfOneSourceAssignDifferentTokenIds() throws IOException {
+        var firstIds = new ArrayList<Long>();
+        for (String name : List.of("first", "second")) {
+            runRestore(0, "old", name, "--defer-copy");
+            TokenTable tokens = Manifests.decodeTokens(
+                    SimulatedRestores.readBackup(openNewArchive(name)).manifest());
+            // The next token's id is one more than the creations.
+            firstIds.add(tokens.getVersion() - tokens.getRevocationCount() + 1);
+        }
+
+        assertThat(Math.abs(firstIds.getFirst() - firstIds.getLast())).isGreaterThan(1000);
     }
 
     @Test

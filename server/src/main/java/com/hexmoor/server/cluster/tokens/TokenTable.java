@@ -5,10 +5,12 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
+import com.hexmoor.server.files.BitMixer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,9 @@ public final class TokenTable {
 
     /** More than the tokens that a log can create while its archive is unreachable. */
     private static final long LOST_ID_COUNT = 1_000_000_000;
+
+    /** Two restores that create 1,000 tokens each share an id with a probability of 10^-10. Ids keep 18 digits for 50,000 restores. */
+    private static final int RESTORE_OFFSET_BIT_COUNT = 44;
 
     public static final TokenTable EMPTY =
             create(new StoredTokens(0, 0, StoredTokens.NO_CHECKSUM, FIRST_PRINCIPALS, List.of()));
@@ -285,9 +290,14 @@ public final class TokenTable {
         });
     }
 
-    /** Returns the table for a restored log, whose new tokens get no id that the old log may have assigned after this version. */
-    public TokenTable skipLostIds() {
-        return create(index, principals, creationCount + LOST_ID_COUNT, revocationCount, StoredTokens.NO_CHECKSUM);
+    /**
+     * Returns the table for a restored log, whose new tokens get no id that the old log may have assigned after this version. The random
+     * half of clusterId, that of the new cluster, separates those ids from the ones of other restores of the same source.
+     */
+    public TokenTable skipLostIds(UUID clusterId) {
+        long offset = BitMixer.mix(clusterId.getMostSignificantBits()) >>> (Long.SIZE - RESTORE_OFFSET_BIT_COUNT);
+        return create(
+                index, principals, creationCount + LOST_ID_COUNT + offset, revocationCount, StoredTokens.NO_CHECKSUM);
     }
 
     /** Returns the table with the same principals, and no valid token. */

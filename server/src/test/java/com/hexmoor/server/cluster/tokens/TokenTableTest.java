@@ -10,6 +10,7 @@ import com.hexmoor.server.simulation.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -102,8 +103,8 @@ class TokenTableTest {
         TokenTable archived =
                 TokenTable.EMPTY.addToken(new TokenCommand.Create("first", "bank", TokenRole.READ, SCOPE));
         TokenTable lost = archived.addToken(new TokenCommand.Create("lost", "bank", TokenRole.READ, SCOPE));
-        TokenTable restored = TokenTable.decode(
-                        new ByteReader(archived.skipLostIds().toBytes().toByteArray()))
+        TokenTable restored = TokenTable.decode(new ByteReader(
+                        archived.skipLostIds(new UUID(1, 1)).toBytes().toByteArray()))
                 .addToken(new TokenCommand.Create("new", "bank", TokenRole.READ, SCOPE));
 
         assertThat(restored.findById(lost.findByHash("lost").id())).isNull();
