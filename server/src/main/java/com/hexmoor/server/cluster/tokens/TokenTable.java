@@ -5,11 +5,11 @@ import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.protocol.frame.ScopeRange;
 import com.hexmoor.protocol.frame.TokenRole;
-import com.hexmoor.server.files.BitMixer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -295,7 +295,7 @@ public final class TokenTable {
      * half of clusterId, that of the new cluster, separates those ids from the ones of other restores of the same source.
      */
     public TokenTable skipLostIds(UUID clusterId) {
-        long offset = BitMixer.mix(clusterId.getMostSignificantBits()) >>> (Long.SIZE - RESTORE_OFFSET_BIT_COUNT);
+        long offset = new SplittableRandom(clusterId.getMostSignificantBits()).nextLong(1L << RESTORE_OFFSET_BIT_COUNT);
         return create(
                 index, principals, creationCount + LOST_ID_COUNT + offset, revocationCount, StoredTokens.NO_CHECKSUM);
     }
