@@ -124,7 +124,7 @@ public final class NodeMain {
         var log = new EventLog(nodeId, Level.valueOf(level.toUpperCase(Locale.ROOT)), System.err);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(log, failure));
         HeapPrefaulter.startIfEnabled();
-        ClassArchive.updateIfEnabled(log);
+        Runnable writeClassArchive = ClassArchive.createWriteTask(log);
         NodeProcess process;
         try {
             process = new NodeProcess(
@@ -158,7 +158,7 @@ public final class NodeMain {
                 },
                 "shutdown");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
-        Thread.ofPlatform().name("warm-up").daemon().start(() -> NodeWarmUp.prepareNode(process));
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> NodeWarmUp.prepareNode(process, writeClassArchive));
         CompletableFuture.anyOf(process.getRemoval(), process.getRoleChange()).join();
         if (process.getRemoval().isDone()) {
             log.log(Level.INFO, "node_removed");

@@ -28,7 +28,8 @@ final class NodeWarmUp {
 
     private NodeWarmUp() {}
 
-    static void prepareNode(NodeProcess process) {
+    /** onWarmedUp runs on the calling thread once the node has loaded the classes of its role; a spare never does. */
+    static void prepareNode(NodeProcess process, Runnable onWarmedUp) {
         NodeConfig self = process.getSelf();
         if (process.getCluster().layout().getRunningRole(self.index()) == Role.SPARE) {
             return;
@@ -40,21 +41,26 @@ final class NodeWarmUp {
         if (self.role() == Role.GATEWAY) {
             deferClients(process, traffic);
             process.acceptClients();
-        } else if (self.role() == Role.SEQUENCER) {
+        }
+        if (!self.isLoopback()) {
+            // The node's first handshakes, and its election or recovery, need the cores more.
+            BatchScheduling.applyToCurrentThread();
+        }
+        if (self.role() == Role.SEQUENCER) {
             SequencerWarmUp.runFailovers();
         }
         SchemaMessages.loadSchemas();
         LayoutWarmUp.runChanges();
         // A node on the loopback address skips this warm-up, because a local cluster's start is short of cores.
         if (!self.isLoopback() && traffic.getState() == Thread.State.NEW) {
-            Thread.ofPlatform().name("warm-up").daemon().start(() -> runTrafficIfUnused(process));
+            runTrafficIfUnused(process);
         }
+        onWarmedUp.run();
     }
 
     private static void runTrafficIfUnused(NodeProcess process) {
         // In a busy cluster, only a gateway may lack real input to warm up on.
         if (waitUntilUnused(process)) {
-            BatchScheduling.applyToCurrentThread();
             var compiler = new CompilerActivity(
                     ManagementFactory.getCompilationMXBean()::getTotalCompilationTime, process::getNanoTime);
             runTraffic(process, replayCount -> compiler.isFinished() && hasMinReplays(replayCount));

@@ -13,12 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 
 /**
@@ -42,9 +40,6 @@ public final class ClassArchive {
     private static final Pattern INHERITED_OPTION = Pattern.compile(
             "--add-opens=.*|--enable-native-access=.*|-Xmx.*|-XX:[+-]Use(\\w+GC|Compressed\\w+|CompactObjectHeaders)");
 
-    /** The delay is random between this and twice this, so that a cluster's nodes are warm, and do not all write at once. */
-    private static final Duration MIN_WRITE_DELAY = Duration.ofSeconds(40);
-
     private ClassArchive() {}
 
     /** Returns the options with which a JVM that also has otherOptions uses its archive, or else records one. */
@@ -62,13 +57,11 @@ public final class ClassArchive {
                 : List.of(pathOption, "-XX:DumpLoadedClassList=" + classList, "-D" + LIST_PROPERTY + "=" + classList);
     }
 
-    /** Schedules the write of a recording JVM's archive, or deletes an archive that this JVM has refused. */
-    public static void updateIfEnabled(EventLog log) {
-        updateIfEnabled(
-                log, MIN_WRITE_DELAY.plusMillis(ThreadLocalRandom.current().nextLong(MIN_WRITE_DELAY.toMillis())));
-    }
-
-    static void updateIfEnabled(EventLog log, Duration delay) {
+    /**
+     * Deletes an archive that this JVM has refused. Returns the task that writes the archive of a recording JVM, with the classes
+     * loaded by then. The task takes seconds, and leaves its thread at idle priority.
+     */
+    public static Runnable createWriteTask(EventLog log) {
         String archivePath = System.getProperty(PATH_PROPERTY);
         String listPath = System.getProperty(LIST_PROPERTY);
         try {
@@ -76,10 +69,7 @@ public final class ClassArchive {
                 // The JVM keeps appending to the deleted file, which thus cannot outlive the process.
                 InputStream classList = Files.newInputStream(Path.of(listPath));
                 Files.delete(Path.of(listPath));
-                Thread.ofPlatform()
-                        .name("class-archive")
-                        .daemon()
-                        .start(() -> writeAfterDelay(classList, Path.of(archivePath), delay, log));
+                return () -> replaceArchive(classList, Path.of(archivePath), log);
             } else if (archivePath != null
                     && !System.getProperty("java.vm.info").contains("sharing")) {
                 Files.deleteIfExists(Path.of(archivePath));
@@ -88,6 +78,7 @@ public final class ClassArchive {
         } catch (IOException failure) {
             logFailure(log, failure);
         }
+        return () -> {};
     }
 
     /** Returns a value that changes with the JDK, any file of the class path, and the inherited options. */
@@ -104,9 +95,8 @@ public final class ClassArchive {
         return options.stream().filter(INHERITED_OPTION.asMatchPredicate()).toList();
     }
 
-    private static void writeAfterDelay(InputStream classList, Path archive, Duration delay, EventLog log) {
+    private static void replaceArchive(InputStream classList, Path archive, EventLog log) {
         try (classList) {
-            Thread.sleep(delay);
             deleteFiles(archive);
             writeArchive(classList.readAllBytes(), archive);
             log.log(Level.INFO, "class_archive_written", "bytes", Files.size(archive));

@@ -29,6 +29,9 @@ public final class HeapPrefaulter {
     /** With its header, such an array fills 8 MiB, which ZGC allocates by itself and never copies. */
     private static final int GROWTH_STEP_BYTES = (8 << 20) - 64;
 
+    /** Leaves the cores to the node's start, and still grows the heap faster than a node fills it. */
+    private static final long GROWTH_PAUSE_NANOS = 60_000_000;
+
     private static final Pattern ANONYMOUS_OR_ZGC_MAPPING =
             Pattern.compile("(\\p{XDigit}+)-(\\p{XDigit}+) (?:rw-p 0+ 00:00 0\\s*|(rw-s .* /memfd:java_heap.*))");
     private static final int MADV_POPULATE_WRITE = 23;
@@ -70,6 +73,7 @@ public final class HeapPrefaulter {
         var arrays = new ArrayList<SoftReference<byte[]>>();
         while (Runtime.getRuntime().totalMemory() < targetBytes && arrays.size() < targetBytes / GROWTH_STEP_BYTES) {
             arrays.add(new SoftReference<>(new byte[GROWTH_STEP_BYTES]));
+            LockSupport.parkNanos(GROWTH_PAUSE_NANOS);
         }
     }
 

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,14 +25,9 @@ class ClassArchiveTest {
 
     /** Stands in for a node, and exits when its archive is written. */
     static final class ArchivingProgram {
-        public static void main(String[] arguments) throws InterruptedException {
+        public static void main(String[] arguments) {
             var log = new EventLog("test", Level.INFO, System.out);
-            ClassArchive.updateIfEnabled(log, Duration.ZERO);
-            for (Thread thread : Thread.getAllStackTraces().keySet()) {
-                if (thread.getName().equals("class-archive")) {
-                    thread.join();
-                }
-            }
+            ClassArchive.createWriteTask(log).run();
             log.close();
         }
 
