@@ -6,6 +6,9 @@
 
 **Cause.** Only a checkpoint makes segments deletable, and `Replica.doWork` runs none below a quarter of the disk reserve.
 
-**Open.** No fix was tried.
+**Fix.** The history was kept only so that a restart could read the outcomes of the checkpoint's undecided operations. With a full disk, a replica now keeps only what follows the checkpoint's cursor. If it restarts
+before the next checkpoint, it fetches those outcomes from its peers, and until then it offers no snapshot. The previous release rebuilds from such files.
 
-**Test.** `StalledRecoveryTest.replicaWhoseDiskFilledDuringALedgerOutageDeletesItsSegments` is an expected failure. Its control keeps half of the reserve.
+**Rejected, by reading.** A checkpoint on the full disk cannot be certified, because the siblings have moved on and the replica takes no input. A rebuild needs ready siblings.
+
+**Tests.** `StalledRecoveryTest.replicaWhoseDiskFilledDuringALedgerOutageDeletesItsSegments` and `replicaRestartsAfterDeletingTheRecordsOfItsCheckpoint`.

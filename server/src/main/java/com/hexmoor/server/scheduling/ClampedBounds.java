@@ -19,6 +19,12 @@ final class ClampedBounds implements AvailableBounds {
         low += other.isInterval() ? queue.getEvictedGain() : 0;
     }
 
+    /** Sets the bounds to those that the entries of sums add to a balance. */
+    void copyFromEvicted(EvictedSums sums) {
+        copyFrom(sums.available);
+        low += sums.available.isInterval() ? sums.lowerBoundGain : 0;
+    }
+
     long getLow() {
         return low;
     }

@@ -90,7 +90,8 @@ public final class DependencyGraph {
                         .toArray();
     }
 
-    long[] listResidentPositions() {
+    /** Like {@link #listUndecidedPositions}, without the evicted operations. */
+    public long[] listResidentPositions() {
         var positions = new long[getUndecidedCount()];
         for (int index = log.findOldest(), count = 0; index != NONE; index = log.findNewer(index)) {
             positions[count++] = log.getPosition(index);

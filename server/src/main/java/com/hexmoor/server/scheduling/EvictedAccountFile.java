@@ -36,6 +36,11 @@ final class EvictedAccountFile {
         file = disk.open(path);
     }
 
+    /** Returns the disk that a few more records can take: they touch pages all over the last level, which is sparse, and over a new one. */
+    long estimateGrowthBytes() {
+        return 3L * levels.getLast().fingerprints.length * SLOT_BYTES;
+    }
+
     long estimateHeapBytes() {
         return getSlotLimit();
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.runtime.Disk;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.PassSchedule.Urgency;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +30,11 @@ import org.jspecify.annotations.Nullable;
  * therefore waits for no stalled one, only for its turn. A stored check has the decided balance before it, which only the outcomes of earlier batches
  * change; the pass carries those forward.
  *
- * <p>The files do not outlive the replica: no checkpoint is taken while any exist, and a restart evicts again. Methods block on them.
+ * <p>The files do not outlive the replica: a checkpoint has an {@link EvictedCopy} of the batches. Methods block on them.
  */
 public final class EvictedOperations {
-    /** An operation's position here, and later its outcome in the history's list of late ones. */
-    private static final int OPERATION_BYTES = 20;
+    /** An operation's position and hash here, and later its outcome in the history's list of late ones. */
+    private static final int OPERATION_BYTES = 28;
 
     /** The replica's accounts. */
     public interface Store extends TermsStore {
@@ -74,15 +76,22 @@ public final class EvictedOperations {
     private final ArrayDeque<EvictedBatch> visitedBatches = new ArrayDeque<>();
     private final ArrayDeque<EvictedBatch> remainingBatches = new ArrayDeque<>();
 
+    /** The batch in the window, as it was loaded. */
+    private @Nullable EvictedBatch loadedBatch;
+
+    /** Whether the current pass has found a change, which the later batches may not have yet. */
+    private boolean hasPassChange;
+
     private long storedCount;
     private long fileCount;
     private long passNumber;
 
-    /** directory must be empty. recorder gets the outcomes. */
+    /** Deletes the files in directory. recorder gets the outcomes. */
     public EvictedOperations(NodeRuntime runtime, String directory, Store store, DependencyGraph.Listener recorder) {
         this.directory = directory;
         this.store = store;
         disk = runtime.getDisk();
+        deleteFiles(disk, directory);
         accounts = new EvictedAccountFile(
                 disk, directory + "/accounts", runtime.getRandom().nextLong());
         window = new EvictionWindow(
@@ -107,6 +116,28 @@ public final class EvictedOperations {
         return window.graph.estimateBytes() + storedCount * OPERATION_BYTES + accounts.estimateHeapBytes();
     }
 
+    /** See {@link EvictedAccountFile#estimateGrowthBytes}. */
+    public long estimateGrowthBytes() {
+        return accounts.estimateGrowthBytes();
+    }
+
+    /** Returns whether the files have the present state of every operation, with absolute balances, and no resolution waits for one. */
+    public boolean isSettled() {
+        return !hasPassChange && waiters.isEmpty() && computeHash(Long.MAX_VALUE) == computeStoredHash();
+    }
+
+    /** Returns the {@link UndecidedHash} of the operations through lastPosition. A stored one counts as it was at its last visit. */
+    public long computeHash(long lastPosition) {
+        return UndecidedHash.computeHash(window.graph, lastPosition)
+                + streamBatches()
+                        .mapToLong(batch -> batch.computeHashThrough(lastPosition))
+                        .sum();
+    }
+
+    long computeStoredHash() {
+        return streamAllBatches().mapToLong(batch -> batch.hash).sum();
+    }
+
     /** There must be an operation. */
     public long getOldestPosition() {
         if (!visitedBatches.isEmpty()) {
@@ -118,7 +149,7 @@ public final class EvictedOperations {
     }
 
     /** Returns them in ascending order. */
-    LongStream streamPositions() {
+    public LongStream streamPositions() {
         return Stream.of(
                         visitedBatches.stream().map(batch -> batch.positions),
                         Stream.of(window.graph.listUndecidedPositions()),
@@ -182,16 +213,28 @@ public final class EvictedOperations {
                 remainingBatches.add(storeBatch(graph, Arrays.copyOfRange(positions, start, index + 1), false));
 
                 // The graph's queues are about to be removed, so the store needs no update.
-                changes.forEach((account, change) -> {
-                    change.record.total.raiseGain(change.lowerBoundGain);
-                    accounts.putAccount(account, change.record, passNumber);
-                });
-                changes.clear();
+                storeAddedRecords();
                 start = index + 1;
                 batchBytes = 0;
             }
         }
         graph.removeAllOperations();
+    }
+
+    /**
+     * Appends a batch of a checkpoint, before the replica's graph is restored.
+     *
+     * @param readOutcome gives the outcome that the history has for a position, or UNDECIDED
+     */
+    public void restoreBatch(ByteReader in, LongToIntFunction readOutcome) {
+        var content = new ByteWriter().writeBytes(in.getArray(), in.getOffset(), in.getRemaining());
+        EvictedBatch batch = writeBatch(addLegs(content, false), content);
+        storeAddedRecords();
+        int[] outcomes = Arrays.stream(batch.positions).mapToInt(readOutcome).toArray();
+        if (Arrays.stream(outcomes).anyMatch(outcome -> outcome != Outcome.UNDECIDED)) {
+            batch.storedOutcomes = outcomes;
+        }
+        remainingBatches.add(batch);
     }
 
     /** Decides what the window's results allow. The caller must then drain the replica's graph. */
@@ -213,7 +256,7 @@ public final class EvictedOperations {
         drainWindow();
         int windowCount = window.graph.getUndecidedCount();
         schedule.recordWindowCount(windowCount, nowNanos);
-        if (storedCount == 0 || (windowCount > 0 && !mayWrite)) {
+        if (windowCount > 0 ? !mayWrite : storedCount == 0) {
             return deadline;
         }
         if (windowCount > 0) {
@@ -231,7 +274,15 @@ public final class EvictedOperations {
             }
             unloadWindow();
         }
+        if (loadedBatch != null) {
+            hasPassChange |= windowCount == 0 || visitedBatches.getLast().hash != loadedBatch.hash;
+            loadedBatch.deleteFile();
+        }
         loadWindow(nowNanos);
+        // A rescan visits only the checks that the previous one found waiting, and the window may end before two are
+        // due.
+        window.graph.rescan();
+        window.graph.rescan();
         drainWindow();
         return nowNanos;
     }
@@ -239,6 +290,10 @@ public final class EvictedOperations {
     /** Closes and deletes the files. */
     public void close() {
         accounts.close();
+        deleteFiles(disk, directory);
+    }
+
+    public static void deleteFiles(Disk disk, String directory) {
         disk.list(directory).forEach(name -> disk.delete(directory + "/" + name));
     }
 
@@ -254,13 +309,14 @@ public final class EvictedOperations {
             remainingBatches.addAll(visitedBatches);
             visitedBatches.clear();
             passNumber++;
+            hasPassChange = false;
         }
         EvictedBatch batch = remainingBatches.remove();
         storedCount -= batch.positions.length;
         schedule.startWindow(visitedBatches.isEmpty(), batch.urgency, nowNanos);
         ByteReader content = batch.readContent();
         var trailer = new ByteReader().wrap(content.getArray(), content.getOffset(), content.getRemaining());
-        EvictedBatch.visitLegs(trailer, (_, _) -> {});
+        EvictedBatch.visitLegs(trailer, (_, _, _) -> {});
         var precedingByAccount = new HashMap<Long, EvictedAccount>();
         while (trailer.hasRemaining()) {
             EvictedAccount preceding = precedingByAccount.computeIfAbsent(trailer.readVarint(), this::readAccount);
@@ -272,21 +328,21 @@ public final class EvictedOperations {
                 account -> precedingByAccount.containsKey(account)
                         ? requireNonNull(precedingByAccount.get(account))
                         : readAccount(account));
-        batch.deleteFile();
+        loadedBatch = batch;
+        int[] outcomes = batch.storedOutcomes;
+        for (int index = 0; outcomes != null && index < outcomes.length; index++) {
+            if (outcomes[index] != Outcome.UNDECIDED) {
+                window.graph.addOutcome(
+                        requireNonNull(window.graph.findDecision(batch.positions[index])), outcomes[index]);
+            }
+        }
     }
 
     /** Leaves the records of the batch's accounts, and no others, in changes, which must be empty. */
     private EvictedBatch storeBatch(DependencyGraph graph, long[] positions, boolean isVisited) {
         var content = new ByteWriter();
         GraphCodec.encodeOperations(graph, positions, content);
-        EvictedBatch.visitLegs(new ByteReader().wrap(content.getArray(), 0, content.getLength()), (leg, _) -> {
-            EvictedAccount record = getChange(leg.account()).record;
-            record.total.addLeg(leg);
-            if (isVisited) {
-                record.visited.addLeg(leg);
-                record.reservedIncrease += Math.min(0, leg.reservedChange());
-            }
-        });
+        BatchHasher hasher = addLegs(content, isVisited);
         for (QueueTracker tracker : graph.pool.trackers) {
             Change change = changes.get(tracker.queue.account);
             if (change != null && tracker.hasCursor()) {
@@ -301,8 +357,39 @@ public final class EvictedOperations {
                         .writeSignedVarint(change.record.reservedIncrease);
             }
         });
-        storedCount += positions.length;
-        return new EvictedBatch(disk, directory + "/" + fileCount++ + ".batch", positions, content);
+        return writeBatch(hasher, content);
+    }
+
+    /** Adds the legs of an encoded graph to the records in changes, and hashes it. */
+    private BatchHasher addLegs(ByteWriter content, boolean isVisited) {
+        var hasher = new BatchHasher(new ByteReader().wrap(content.getArray(), 0, content.getLength()));
+        EvictedBatch.visitLegs(
+                new ByteReader().wrap(content.getArray(), 0, content.getLength()), (leg, entry, decidedBalance) -> {
+                    EvictedAccount record = getChange(leg.account()).record;
+                    hasher.addEntry(
+                            leg.account(), entry, decidedBalance, (isVisited ? record.visited : record.total).reserved);
+                    record.total.addLeg(leg);
+                    if (isVisited) {
+                        record.visited.addLeg(leg);
+                        record.reservedIncrease += Math.min(0, leg.reservedChange());
+                    }
+                });
+        return hasher;
+    }
+
+    private EvictedBatch writeBatch(BatchHasher hasher, ByteWriter content) {
+        storedCount += hasher.positions.length;
+        return new EvictedBatch(
+                disk, directory + "/" + fileCount++ + ".batch", hasher.positions, hasher.hashTerms, content);
+    }
+
+    /** Writes the records in changes, after a batch was appended. */
+    private void storeAddedRecords() {
+        changes.forEach((account, change) -> {
+            change.record.total.raiseGain(change.lowerBoundGain);
+            accounts.putAccount(account, change.record, passNumber);
+        });
+        changes.clear();
     }
 
     private void decideLeg(EvictedSums.Leg leg, boolean committed) {
@@ -337,6 +424,12 @@ public final class EvictedOperations {
     private EvictedAccount readAccount(long account) {
         EvictedAccount record = accounts.findAccount(account, passNumber);
         return record == null ? new EvictedAccount() : record;
+    }
+
+    /** Returns the batches in order, with the window's as it was loaded. */
+    Stream<EvictedBatch> streamAllBatches() {
+        return Stream.concat(
+                Stream.concat(visitedBatches.stream(), Stream.ofNullable(loadedBatch)), remainingBatches.stream());
     }
 
     private Stream<EvictedBatch> streamBatches() {

@@ -42,8 +42,8 @@ final class EvictionWindow implements QueuePool.Owner, PendingSums.Store, Depend
     void loadGraph(ByteReader in, LongFunction<EvictedAccount> findPreceding) {
         EvictedBatch.visitLegs(
                 new ByteReader().wrap(in.getArray(), in.getOffset(), in.getRemaining()),
-                (leg, position) -> legsByPosition
-                        .computeIfAbsent(position, _ -> new ArrayList<>(2))
+                (leg, entry, _) -> legsByPosition
+                        .computeIfAbsent(entry.position, _ -> new ArrayList<>(2))
                         .add(leg));
         var preceding = new EvictedAccount[1];
         GraphCodec.decode(

@@ -55,6 +55,12 @@ final class StoredEntry {
         maximum = newMaximum;
     }
 
+    /** Returns the terms of {@link UndecidedHash} for this check while it waits. */
+    long hashWaitingCheck(long account, long decidedBalance, @Nullable ReservedBounds reserved) {
+        return UndecidedHash.hashWaitingCheck(position, account, rank, code, decidedBalance, minimum, maximum)
+                + UndecidedHash.hashReservedBounds(position, rank, reserved);
+    }
+
     /** Returns the terms of {@link UndecidedHash} for what a commit does to account. */
     long hashEffects(long account) {
         return UndecidedHash.hashAmount(position, account, amount)

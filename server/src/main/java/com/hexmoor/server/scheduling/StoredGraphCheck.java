@@ -41,6 +41,7 @@ public final class StoredGraphCheck {
 
     private final Verdicts confirmed;
     private final Map<Long, AccountTerms> termsByAccount;
+    private final Map<Long, EvictedSums> evictedByAccount;
     private final int ledger;
     private final Operation operation = new Operation();
     private final int[] participants = new int[Operation.MAX_PARTICIPANTS];
@@ -63,7 +64,12 @@ public final class StoredGraphCheck {
     private boolean isContradicted;
     private boolean isInconclusive;
 
-    StoredGraphCheck(Verdicts confirmed, Map<Long, AccountTerms> termsByAccount, int ledger) {
+    StoredGraphCheck(
+            Verdicts confirmed,
+            Map<Long, AccountTerms> termsByAccount,
+            Map<Long, EvictedSums> evictedByAccount,
+            int ledger) {
+        this.evictedByAccount = evictedByAccount;
         this.confirmed = confirmed;
         this.termsByAccount = termsByAccount;
         this.ledger = ledger;
@@ -182,6 +188,13 @@ public final class StoredGraphCheck {
         QueueCheck(long account) {
             this.account = account;
             terms = termsByAccount.getOrDefault(account, AccountTerms.DEFAULT);
+            EvictedSums evicted = evictedByAccount.get(account);
+            if (evicted != null) {
+                available.copyFromEvicted(evicted);
+                reservedExcess.copyFrom(evicted.reserved);
+                reservedExcess.addCommitted(-evicted.reserved.getLow());
+                followsUndecidedUpdate = evicted.barrierCount > 0;
+            }
         }
 
         void verifyEntries(ByteReader in) {
@@ -262,15 +275,7 @@ public final class StoredGraphCheck {
             if (entry.rank < failedRank
                     && confirmedIndexes[index] >= 0
                     && confirmed.isWaiting(confirmedIndexes[index], entry.rank)) {
-                undecidedHash += UndecidedHash.hashWaitingCheck(
-                                entry.position,
-                                account,
-                                entry.rank,
-                                entry.code,
-                                decidedBalance,
-                                entry.minimum,
-                                entry.maximum)
-                        + UndecidedHash.hashReservedBounds(entry.position, entry.rank, reserved);
+                undecidedHash += entry.hashWaitingCheck(account, decidedBalance, reserved);
             } else if (entry.rank <= failedRank) {
                 missingLocalCheckCount -= entry.rank == failedRank && failedRank >= Rank.FIRST_LOCAL ? 1 : 0;
                 long read = evaluateCheck(reserved);

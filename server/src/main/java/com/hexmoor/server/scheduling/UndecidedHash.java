@@ -24,7 +24,7 @@ public final class UndecidedHash {
         this.lastPosition = lastPosition;
     }
 
-    /** Returns the hash of the undecided operations through lastPosition. It must follow {@link DependencyGraph#resolveDecidedChecks}. */
+    /** Returns the hash of the undecided operations through lastPosition, except evicted ones. It must follow {@link DependencyGraph#resolveDecidedChecks}. */
     public static long computeHash(DependencyGraph graph, long lastPosition) {
         var hasher = new UndecidedHash(graph, lastPosition);
         for (Decision decision = graph.getOldest();
@@ -36,8 +36,7 @@ public final class UndecidedHash {
     }
 
     private void addOperation(Decision decision) {
-        hash += hashTerm(
-                decision.position, decision.getFailure(), decision.getOwnPassedLow(), decision.getOwnPassedHigh());
+        hash += hashVerdicts(decision);
         for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
             if (isWaitingCheck(entry) && hashedQueues.add(entry.queue)) {
                 addWaitingChecks(entry.queue);
@@ -104,6 +103,11 @@ public final class UndecidedHash {
         return entry.getCode() != Entry.SETTLED
                 && entry.decision != null
                 && entry.rank < entry.decision.getFailedRank();
+    }
+
+    static long hashVerdicts(Decision decision) {
+        return hashTerm(
+                decision.position, decision.getFailure(), decision.getOwnPassedLow(), decision.getOwnPassedHigh());
     }
 
     static long hashWaitingCheck(

@@ -19,9 +19,9 @@ public final class Verdicts {
 
     private final Set<LocalCheck> waitingLocalChecks = new HashSet<>();
 
-    /** Captures the operations through lastPosition. graph must be drained. */
+    /** Captures the operations through lastPosition, except evicted ones. graph must be drained. */
     public Verdicts(DependencyGraph graph, long lastPosition) {
-        positions = Arrays.stream(graph.listUndecidedPositions())
+        positions = Arrays.stream(graph.listResidentPositions())
                 .takeWhile(position -> position <= lastPosition)
                 .toArray();
         failures = new int[positions.length];

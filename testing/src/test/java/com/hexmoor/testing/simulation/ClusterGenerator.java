@@ -85,6 +85,9 @@ final class ClusterGenerator {
         if (scenario == Scenario.RANDOM_FAULTS && gatewayLimitRandom.drawChance(0.3)) {
             drawGatewayMemoryLimits();
         }
+        if (scenario == Scenario.LEDGER_LOST && recoveryRandom.drawChance(0.7)) {
+            drawSetting(recoveryRandom, "max_undecided_operations", 8, 40);
+        }
         settings.putAll(overrides);
         int maxMessageBytes = drawMessageLimit();
         topology = topology.withSparesPerZone(

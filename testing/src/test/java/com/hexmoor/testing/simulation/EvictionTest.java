@@ -8,7 +8,6 @@ import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.Topology;
-import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,11 +129,47 @@ class EvictionTest {
     }
 
     @Test
-    @ExpectedFailure(CHECKPOINT_PROMISE)
     void checkpointsContinueWhileTransfersAreEvicted() {
         submitChain();
         requireEviction();
         requireNewCheckpoint();
+    }
+
+    @Test
+    void replicasRestartFromACheckpointWithEvictedTransfers() {
+        List<SimulatedClient.Call> waitingCalls = submitChain();
+        requireEviction();
+        requireNewCheckpoint();
+        List<Integer> evictionCounts = countEvents("operations_evicted");
+        cluster.replicas.forEach(replica -> cluster.restartMachine(replica, _ -> {}));
+        requireEviction();
+        requireNewCheckpoint();
+        assertThat(countEvents("operations_evicted")).isEqualTo(evictionCounts);
+        requireRecovery(waitingCalls);
+        assertThat(countEvents("replica_rebuilding")).containsOnly(0);
+    }
+
+    @Test
+    void emptiedReplicaCopiesASnapshotWithEvictedTransfers() {
+        List<SimulatedClient.Call> waitingCalls = submitChain();
+        requireEviction();
+        cluster.commitIndependentTransfers("USD", 5000);
+        SimulatedMachine emptied = cluster.replicas.getFirst();
+        int evictionCount = countEvents("operations_evicted").getFirst();
+        cluster.restartWithEmptyDisk(emptied);
+        cluster.waitUntil(
+                "it copies a snapshot",
+                () -> !cluster.findEvents(emptied, "snapshot_installed").isEmpty());
+        requireEviction();
+        assertThat(countEvents("operations_evicted").getFirst()).isEqualTo(evictionCount);
+        requireRecovery(waitingCalls);
+        assertThat(countEvents("replica_rebuilding")).containsOnly(0);
+    }
+
+    private List<Integer> countEvents(String name) {
+        return cluster.replicas.stream()
+                .map(replica -> cluster.findEvents(replica, name).size())
+                .toList();
     }
 
     private List<SimulatedClient.Call> submitChain() {

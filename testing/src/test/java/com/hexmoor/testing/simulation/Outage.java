@@ -21,12 +21,16 @@ final class Outage {
     /** Time for replicas to sync and report, and for the sequencers to drop segments. */
     private static final long TRUNCATION_NANOS = 3 * SECOND;
 
+    /** Time for evictions, a pass over their batches, and a checkpoint. */
+    private static final long MAX_CHECKPOINT_NANOS = 12 * SECOND;
+
     private static final String PROMISE = "transfers that avoid the failure keep committing";
 
     private final SimulationContext context;
     private final RandomChoices random;
     private final Scenario scenario;
     private final Workload workload;
+    private final Supervisor supervisor;
     private final DiskDamage damage;
     private final int lostLedger;
     private final String lostCode;
@@ -34,6 +38,7 @@ final class Outage {
     Outage(SimulationContext context, Supervisor supervisor, Workload workload) {
         damage = new DiskDamage(context, supervisor, _ -> {});
         this.context = context;
+        this.supervisor = supervisor;
         scenario = context.getScenario();
         this.workload = workload;
         random = context.getRandom();
@@ -69,6 +74,23 @@ final class Outage {
         if (scenario == Scenario.TWO_REPLICAS_LOST && random.drawChance(0.5)) {
             eraseSurvivors(targets);
         }
+        if (scenario == Scenario.LEDGER_LOST && random.drawChance(0.5)) {
+            restartSurvivors(targets);
+        }
+    }
+
+    /** The other ledgers' copies restart from checkpoints with waiting operations, which may be evicted. */
+    private void restartSurvivors(List<SimulatedMachine> targets) {
+        long delayNanos = random.source().nextLong(MAX_CHECKPOINT_NANOS);
+        workload.scheduleProbes(delayNanos + 1);
+        context.getScheduler().runFor(delayNanos);
+        for (SimulatedMachine host : context.findMachines(node -> node.role().hostsReplicas())) {
+            if (!targets.contains(host) && random.drawChance(0.7)) {
+                host.losePower();
+                supervisor.scheduleStart(host, random.drawLogUniform(1, SECOND));
+            }
+        }
+        probeOtherLedgers();
     }
 
     private boolean losesMajority() {

@@ -1,6 +1,7 @@
 package com.hexmoor.testing.simulation;
 
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.LayoutChanges;
@@ -69,9 +70,23 @@ class StalledRecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(DISK_PROMISE)
     void replicaWhoseDiskFilledDuringALedgerOutageDeletesItsSegments() {
         assertReplicaDeletesAfterALedgerOutage(/* freeBytes= */ DISK_RESERVE_BYTES / 4 - 10_000);
+    }
+
+    /** Its checkpoint still has the transfer, whose record it has deleted. */
+    @Test
+    void replicaRestartsAfterDeletingTheRecordsOfItsCheckpoint() {
+        SimulatedMachine replica = fillDiskDuringALedgerOutage(DISK_RESERVE_BYTES / 4 - 10_000);
+        int segmentCount = countSegments(replica);
+        assertCondition(DISK_PROMISE, () -> countSegments(replica) < segmentCount);
+        cluster.restartMachine(replica, _ -> {});
+        assertCondition(DISK_PROMISE, () -> countSegments(replica) < 4);
+        replica.getDisk().setCapacityBytes(1L << 40);
+        cluster.waitUntilReady(replica);
+        cluster.commitTransfers("USD", 100);
+        assertThat(cluster.findEvents(replica, "replica_rebuilding")).isEmpty();
+        cluster.auditCluster();
     }
 
     private void assertEmptiedReplicasRebuild(boolean restartsSequencers) {
@@ -156,6 +171,12 @@ class StalledRecoveryTest {
 
     /** A replica stops its input below a quarter of its reserve. */
     private void assertReplicaDeletesAfterALedgerOutage(int freeBytes) {
+        SimulatedMachine replica = fillDiskDuringALedgerOutage(freeBytes);
+        assertCondition(DISK_PROMISE, () -> countSegments(replica) < 4);
+    }
+
+    /** Returns the replica, once the outage has ended. */
+    private SimulatedMachine fillDiskDuringALedgerOutage(int freeBytes) {
         startCluster(
                 TOPOLOGY,
                 Map.of(
@@ -174,12 +195,13 @@ class StalledRecoveryTest {
         stopped.forEach(SimulatedMachine::resume);
         cluster.started.requireFinished(10 * SECOND);
 
-        assertCondition(
-                DISK_PROMISE,
-                () -> replica.getDisk().listPaths().stream()
-                                .filter(path -> path.endsWith(".segment"))
-                                .count()
-                        < 4);
+        return replica;
+    }
+
+    private static int countSegments(SimulatedMachine replica) {
+        return (int) replica.getDisk().listPaths().stream()
+                .filter(path -> path.endsWith(".segment"))
+                .count();
     }
 
     private void startCluster(Topology topology, Map<String, String> overrides) {

@@ -9,6 +9,7 @@ import com.hexmoor.server.files.FileOwner;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.DiskFile;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,12 @@ public final class CheckpointReader {
     static final int HEADER_BLOCK = 0;
     static final int ACCOUNT_BLOCK = 1;
     static final int METADATA_BLOCK = 2;
+    static final int EVICTED_BLOCK = 3;
 
     private static final long CHECKSUM_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+
+    /** The offsets of the evicted batches in the last file that was read. */
+    final List<Long> evictedOffsets = new ArrayList<>();
 
     private final AccountVisitor visitor;
     private final boolean verifiesChain;
@@ -68,6 +73,7 @@ public final class CheckpointReader {
 
     /** Visits the accounts of one file, and returns its metadata. */
     byte[] readFile(DiskFile file, String path, long expectedSequence) {
+        evictedOffsets.clear();
         for (long offset = 0; ; ) {
             byte[] block = ChecksummedBlock.read(file, path, offset);
             boolean isFirstBlock = offset == 0;
@@ -82,6 +88,7 @@ public final class CheckpointReader {
             }
             switch (reader.readByte()) {
                 case ACCOUNT_BLOCK -> decodeAccounts(reader);
+                case EVICTED_BLOCK -> evictedOffsets.add(offset - block.length);
                 case METADATA_BLOCK -> {
                     byte[] metadata = reader.readSizedBytes();
 

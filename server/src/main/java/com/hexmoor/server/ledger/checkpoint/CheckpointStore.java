@@ -1,6 +1,7 @@
 package com.hexmoor.server.ledger.checkpoint;
 
 import static com.hexmoor.server.ledger.checkpoint.CheckpointReader.ACCOUNT_BLOCK;
+import static com.hexmoor.server.ledger.checkpoint.CheckpointReader.EVICTED_BLOCK;
 import static com.hexmoor.server.ledger.checkpoint.CheckpointReader.FORMAT_VERSION;
 import static com.hexmoor.server.ledger.checkpoint.CheckpointReader.FULL_SUFFIX;
 import static com.hexmoor.server.ledger.checkpoint.CheckpointReader.HEADER_BLOCK;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,10 @@ public final class CheckpointStore {
     private long incrementBytes;
     private int incrementCount;
     private @Nullable Writer activeWriter;
+    private List<Long> evictedOffsets = List.of();
+
+    /** Whether the newest checkpoint lacks changes that an abandoned one has taken from the account table. */
+    private boolean hasAbandonedChanges;
 
     public CheckpointStore(NodeRuntime runtime, String directory) {
         this.disk = runtime.getDisk();
@@ -84,9 +90,25 @@ public final class CheckpointStore {
             return file;
         });
         chainChecksum = reader.getChainChecksum();
+        evictedOffsets = reader.evictedOffsets;
 
         deleteFilesBefore(lastSequence - incrementCount);
         return metadata;
+    }
+
+    /** Passes visitor each evicted batch of the checkpoint that {@link #load} has just read. */
+    public void visitEvictedBatches(Consumer<ByteReader> visitor) {
+        if (evictedOffsets.isEmpty()) {
+            return;
+        }
+        String path = directory + "/" + listCommittedFiles().getLast();
+        try (DiskFile file = disk.open(path)) {
+            for (long offset : evictedOffsets) {
+                var batch = new ByteReader(ChecksummedBlock.read(file, path, offset));
+                batch.skip(ChecksummedBlock.HEADER_BYTES + 1);
+                visitor.accept(batch);
+            }
+        }
     }
 
     /** Returns the account count that the newest checkpoint states, or 0 if there is none. */
@@ -114,7 +136,7 @@ public final class CheckpointStore {
 
     /** Returns true if there is no intact full checkpoint, or loading the increments would cost more than loading it. */
     public boolean needsFullCheckpoint() {
-        return isDamaged || incrementBytes >= fullBytes || incrementCount >= MAX_INCREMENT_COUNT;
+        return isDamaged || hasAbandonedChanges || incrementBytes >= fullBytes || incrementCount >= MAX_INCREMENT_COUNT;
     }
 
     /** Starts a checkpoint that states no account count, and so loads more slowly. */
@@ -130,10 +152,11 @@ public final class CheckpointStore {
         if (!full && fullBytes == 0) {
             throw new IllegalStateException("an increment needs a full checkpoint in directory " + directory);
         }
+        activeWriter = new Writer(full, ++lastSequence, accountCount);
         if (full) {
             isDamaged = false;
+            hasAbandonedChanges = false;
         }
-        activeWriter = new Writer(full, ++lastSequence, accountCount);
         return activeWriter;
     }
 
@@ -165,6 +188,7 @@ public final class CheckpointStore {
     /** One checkpoint in progress. Its methods belong to the node thread, while no worker uses a visitor. */
     public final class Writer {
         private final boolean isFull;
+        private final boolean replacesDamagedFiles = isDamaged;
         private final long sequence;
         private final String temporaryPath = directory + "/checkpoint.tmp";
         private final List<AccountEncoder> encoders = new ArrayList<>();
@@ -205,6 +229,25 @@ public final class CheckpointStore {
         /** Returns true while the caller should not advance its snapshots. */
         public boolean isBacklogged() {
             return unwrittenBytes > maxUnwrittenBytes;
+        }
+
+        public void addEvictedBatch(ByteReader batch) {
+            writeBlock(beginBlock(EVICTED_BLOCK, batch.getRemaining() + 32)
+                    .writeBytes(batch.getArray(), batch.getOffset(), batch.getRemaining()));
+        }
+
+        /** Deletes the file. The next checkpoint is a full one. */
+        public void abandon() {
+            activeWriter = null;
+            lastSequence--;
+            hasAbandonedChanges = true;
+            if (replacesDamagedFiles) {
+                markDamaged();
+            }
+            queue.execute(() -> {
+                closeFile();
+                queue.changeDirectory(() -> disk.delete(temporaryPath));
+            });
         }
 
         /** Atomically makes this the newest checkpoint, deletes what it supersedes, and then runs onDurable. */

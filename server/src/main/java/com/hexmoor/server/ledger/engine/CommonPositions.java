@@ -1,7 +1,6 @@
 package com.hexmoor.server.ledger.engine;
 
 import com.hexmoor.server.files.BitMixer;
-import com.hexmoor.server.scheduling.DependencyGraph;
 
 /**
  * Chooses the positions at which all replicas of a ledger hash their state: before its first record in each interval of batch
@@ -23,12 +22,12 @@ final class CommonPositions {
     }
 
     /** Returns whether a common position precedes the next record, which has timeMillis. */
-    boolean advanceTo(long timeMillis, DependencyGraph graph) {
+    boolean advanceTo(long timeMillis, long undecidedCount) {
         if (timeMillis < nextIntervalMillis) {
             return false;
         }
         long interval = (timeMillis + offsetMillis) / INTERVAL_MILLIS;
         nextIntervalMillis = (interval + 1) * INTERVAL_MILLIS - offsetMillis;
-        return graph.getUndecidedCount() < SPARSE_UNDECIDED_COUNT || interval % SPARSE_STRIDE == 0;
+        return undecidedCount < SPARSE_UNDECIDED_COUNT || interval % SPARSE_STRIDE == 0;
     }
 }

@@ -14,10 +14,12 @@ import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.EvictedCopy;
 import com.hexmoor.server.scheduling.GraphCodec;
 import com.hexmoor.server.scheduling.StoredGraph;
 import java.math.BigInteger;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a {@link LedgerEngine}'s state for a checkpoint, and restores it. */
 public final class EngineCheckpoints {
@@ -48,7 +50,17 @@ public final class EngineCheckpoints {
         return accounts.table.startSnapshot(!full, true, visitor);
     }
 
-    /** Encodes the state that the account table and the id index do not hold. */
+    /** Returns whether a checkpoint can start now. */
+    public boolean isSettled() {
+        return accounts.queues.evicted == null || accounts.queues.evicted.isSettled();
+    }
+
+    /** Returns null without evicted operations. It requires {@link #isSettled}. */
+    public @Nullable EvictedCopy startEvictedCopy() {
+        return accounts.queues.evicted == null ? null : new EvictedCopy(accounts.queues.evicted);
+    }
+
+    /** Encodes the state that the account table, the id index and the evicted operations do not hold. */
     public void encodeState(ByteWriter out) {
         inputs.getCursor().encodeWithInputHash(out);
         out.writeSizedBytes(accounts.getIssued().toByteArray());
@@ -64,7 +76,7 @@ public final class EngineCheckpoints {
         return new StoredGraph(skipToGraph(new ByteReader(engineState)), graph);
     }
 
-    /** Returns the positions of the undecided operations in the output of {@link #encodeState}. Any thread may call it. */
+    /** Returns the positions of the undecided operations, except evicted ones, in the output of {@link #encodeState}. Any thread may call it. */
     public static LongHashSet decodeUndecidedPositions(ByteReader in) {
         return GraphCodec.decodePositions(skipToGraph(in));
     }
@@ -92,14 +104,26 @@ public final class EngineCheckpoints {
         }
         var record = new HistoryRecord();
         for (Decision decision = graph.getOldest(); decision != null; decision = graph.getNewer(decision)) {
-            history.read(decision.position, record);
-            if (!usesStoredOutcomes) {
-                recorder.unverifiedOutcomes.addOutcome(decision.position, record.outcome);
-            } else if (record.outcome != Outcome.UNDECIDED) {
-                graph.addOutcome(decision, record.outcome);
+            int outcome = readStoredOutcome(decision.position, usesStoredOutcomes, record);
+            if (outcome != Outcome.UNDECIDED) {
+                graph.addOutcome(decision, outcome);
             }
         }
         graph.drain();
+    }
+
+    /** Returns the outcome that a restored operation takes from the history, or UNDECIDED. record is a buffer. */
+    int readStoredOutcome(long position, boolean usesStoredOutcomes, HistoryRecord record) {
+        // A replica with a full disk has deleted the record, and fetches the outcome from its peers.
+        if (position <= history.getLocalPosition()) {
+            return Outcome.UNDECIDED;
+        }
+        history.read(position, record);
+        if (usesStoredOutcomes) {
+            return record.outcome;
+        }
+        recorder.unverifiedOutcomes.addOutcome(position, record.outcome);
+        return Outcome.UNDECIDED;
     }
 
     private static ByteReader skipToGraph(ByteReader in) {

@@ -10,6 +10,7 @@ import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.messages.InputHash;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.EvictedOperations;
 import com.hexmoor.server.scheduling.UndecidedHash;
 import com.hexmoor.server.scheduling.Verdicts;
 import java.util.ArrayList;
@@ -81,11 +82,10 @@ public final class EngineHashes {
 
     /** Announces a record of the input that follows the cursor. Records must be announced in order. */
     public void announceRecord(long position, long timeMillis) {
-        if (commonPositions.advanceTo(timeMillis, graph)) {
+        EvictedOperations evicted = accounts.queues.evicted;
+        if (commonPositions.advanceTo(
+                timeMillis, graph.getUndecidedCount() + (evicted == null ? 0 : evicted.getCount()))) {
             inputs.boundaries.addSingleListener(position - 1, () -> {
-                if (accounts.queues.evicted != null) {
-                    return;
-                }
                 var decided = new DecidedAccounts(position - 1, accounts, graph);
                 recorder.stateHashes.captureHash(computeHash(decided), decided, graph);
             });
@@ -114,10 +114,15 @@ public final class EngineHashes {
     /** Returns the {@link UndecidedHash} of the operations through lastPosition. */
     public long hashUndecided(long lastPosition) {
         graph.resolveDecidedChecks();
-        return UndecidedHash.computeHash(graph, lastPosition);
+        return UndecidedHash.computeHash(graph, lastPosition) + hashEvicted(lastPosition);
     }
 
-    /** Returns the verdicts of the undecided operations through lastPosition. */
+    /** Returns the evicted operations' part of {@link #hashUndecided}. */
+    public long hashEvicted(long lastPosition) {
+        return accounts.queues.evicted == null ? 0 : accounts.queues.evicted.computeHash(lastPosition);
+    }
+
+    /** Returns the verdicts of the undecided operations through lastPosition, except evicted ones. */
     public Verdicts captureVerdicts(long lastPosition) {
         graph.drain();
         return new Verdicts(graph, lastPosition);

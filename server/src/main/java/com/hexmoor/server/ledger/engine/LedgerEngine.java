@@ -15,6 +15,7 @@ import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.engine.state.OpenHolds;
 import com.hexmoor.server.ledger.engine.state.OutcomeHash;
 import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.ledger.ids.IdCheckListener;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.ledger.ids.IdKey;
@@ -168,7 +169,7 @@ public final class LedgerEngine {
         return graph.getUndecidedCount();
     }
 
-    /** While this is true, the state must not be encoded, hashed for a sibling, or captured exactly. */
+    /** While this is true, the accounts must not be captured exactly. */
     public boolean hasEvicted() {
         return accounts.queues.evicted != null;
     }
@@ -182,15 +183,23 @@ public final class LedgerEngine {
         if (graph.getUndecidedCount() == 0 || !graph.isEvictable()) {
             return false;
         }
-        EvictedOperations evicted = accounts.queues.evicted == null
-                ? new EvictedOperations(runtime, directory, accounts, recorder)
-                : accounts.queues.evicted;
-        accounts.queues.evicted = evicted;
-        evicted.evictGraph(graph, limits);
+        getOrCreateEvicted(directory).evictGraph(graph, limits);
         captures.abandonExactCaptures();
         hashes.abandonAccountHash();
         evictionListeners.forEach(Runnable::run);
         return true;
+    }
+
+    /** Adds an evicted batch of a checkpoint to the files in directory. All must precede {@link EngineCheckpoints#restoreState}, which describes usesStoredOutcomes. */
+    public void restoreEvictedBatch(String directory, ByteReader batch, boolean usesStoredOutcomes) {
+        var record = new HistoryRecord();
+        getOrCreateEvicted(directory)
+                .restoreBatch(batch, position -> checkpoints.readStoredOutcome(position, usesStoredOutcomes, record));
+    }
+
+    /** Returns the disk that an eviction takes beyond that of its own operations and accounts. */
+    public long estimateEvictedGrowthBytes() {
+        return accounts.queues.evicted == null ? 0 : accounts.queues.evicted.estimateGrowthBytes();
     }
 
     public void addEvictionListener(Runnable onEvicted) {
@@ -400,6 +409,13 @@ public final class LedgerEngine {
     /** Records the cursor in the history, where input without operations has advanced it. */
     public void markCursor() {
         inputs.markCursor();
+    }
+
+    private EvictedOperations getOrCreateEvicted(String directory) {
+        if (accounts.queues.evicted == null) {
+            accounts.queues.evicted = new EvictedOperations(runtime, directory, accounts, recorder);
+        }
+        return accounts.queues.evicted;
     }
 
     /** Returns the graph that has the oldest operation in memory. */

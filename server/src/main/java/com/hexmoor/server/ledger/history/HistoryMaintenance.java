@@ -158,6 +158,11 @@ public final class HistoryMaintenance {
         }
     }
 
+    /** Returns the end of the segments that may be deleted, which snapshots omit. */
+    public long getDeletablePosition() {
+        return history.getDeletable().lastPosition();
+    }
+
     /** Closing the history abandons the background tasks. */
     public void close() {
         volume.histories.remove(history);

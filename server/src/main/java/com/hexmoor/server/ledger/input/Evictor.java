@@ -40,7 +40,9 @@ final class Evictor {
         maxBatchOperationCount =
                 Math.ceilDiv(runtime.getCluster().settings().get(SettingKeys.MAX_UNDECIDED_OPERATIONS), 2);
         restoredPosition = runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION);
-        runtime.getDisk().list(directory).forEach(name -> runtime.getDisk().delete(directory + "/" + name));
+        if (!engine.hasEvicted()) {
+            EvictedOperations.deleteFiles(runtime.getDisk(), directory);
+        }
     }
 
     /** Returns a deadline. isAboveCap says that the undecided operations allow no further input. */
@@ -82,6 +84,8 @@ final class Evictor {
     /** A write to a full disk would stop the node, and again in its replay. */
     private boolean hasDiskSpace() {
         return runtime.getDisk().getFreeBytes()
-                > engine.estimateUndecidedBytes() + DISK_BYTES_PER_ACCOUNT * engine.getUndecidedAccountCount();
+                > engine.estimateUndecidedBytes()
+                        + engine.estimateEvictedGrowthBytes()
+                        + DISK_BYTES_PER_ACCOUNT * engine.getUndecidedAccountCount();
     }
 }

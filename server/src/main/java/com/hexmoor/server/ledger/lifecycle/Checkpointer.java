@@ -16,9 +16,11 @@ import com.hexmoor.server.ledger.snapshot.OpenSnapshot;
 import com.hexmoor.server.ledger.snapshot.SnapshotManifest;
 import com.hexmoor.server.runtime.CorruptDataException;
 import com.hexmoor.server.runtime.NodeRuntime;
+import com.hexmoor.server.scheduling.EvictedCopy;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,12 @@ public final class Checkpointer {
 
     /** A scan can take 30 ns for each account, so a shortened interval gives it at most 3% of the node thread. */
     private static final long MIN_INTERVAL_NANOS_PER_ACCOUNT = 1000;
+
+    /** The first cluster version in which a checkpoint can have evicted operations. */
+    private static final int EVICTED_BATCHES_VERSION = 5;
+
+    /** The interval at which a due checkpoint tests whether the evicted operations have settled. */
+    private static final long SETTLE_POLL_NANOS = 500_000_000;
 
     /** A snapshot waits this long for the certification of a newer checkpoint. */
     private static final long MAX_SNAPSHOT_DELAY_NANOS = 800_000_000;
@@ -52,6 +60,7 @@ public final class Checkpointer {
     private long lastScrubNanos;
 
     private long nextStartNanos;
+    private long nextSettlePollNanos;
     private long nextBusyStartNanos;
     private long checkpointedDecidedCount;
     private long checkpointedOperationPosition;
@@ -61,6 +70,7 @@ public final class Checkpointer {
     private long checkpointDecidedPosition;
     private long checkpointUnhashedSum;
     private boolean isCheckpointCertified;
+    private boolean hasEvictedBatches;
 
     private @Nullable Attempt attempt;
 
@@ -89,6 +99,7 @@ public final class Checkpointer {
         checkpointedOperationPosition = engine.getLastOperationPosition();
         checkpointUnhashedSum = engine.getHashes().getUnhashedSum();
         isCheckpointCertified = loaded == null || loaded.isCertified();
+        hasEvictedBatches = loaded != null && loaded.evictedPositions().length > 0;
         scheduleNext();
     }
 
@@ -101,12 +112,13 @@ public final class Checkpointer {
         return completedCount;
     }
 
-    /** Opens the files that a restart would use now. Returns null without an intact checkpoint, while one is written, and with uncertified input. */
+    /** Opens the files that a restart would use now. Returns null without an intact checkpoint, while one is written, with uncertified input, and if the history through deletablePosition has records that it needs. */
     @Nullable
-    OpenSnapshot openSnapshot() {
+    OpenSnapshot openSnapshot(long deletablePosition) {
         if ((attempt != null && !attempt.isCertificationOverdue())
                 || checkpointPosition == 0
                 || hasUncertifiedInput()
+                || deletablePosition > checkpointDecidedPosition
                 || store.isDamaged()) {
             return null;
         }
@@ -134,6 +146,20 @@ public final class Checkpointer {
         return snapshot;
     }
 
+    /** Like {@link #openSnapshot}, but null if that has evicted operations: a restore delivers each outcome only once, which they could miss. */
+    @Nullable
+    OpenSnapshot openBackupSnapshot(long deletablePosition) {
+        return hasEvictedBatches ? null : openSnapshot(deletablePosition);
+    }
+
+    /**
+     * Allows the deletion of the archived records that are kept only for the outcomes of the checkpoint's undecided operations. A replica with a full disk
+     * cannot take the next checkpoint. Until that, it offers no snapshot, and a restart fetches those outcomes.
+     */
+    void releaseHistory() {
+        history.retainAfter(checkpointPosition);
+    }
+
     /** Starts a checkpoint at the engine's cursor. None may be in progress. */
     void startCheckpoint() {
         attempt = new Attempt();
@@ -141,22 +167,32 @@ public final class Checkpointer {
 
     /** Must be called between inputs, and not while the replica replays its own history. */
     long doWork(long nowNanos) {
-        if (attempt == null && engine.hasEvicted()) {
-            return Long.MAX_VALUE;
+        if (attempt == null && nowNanos < nextSettlePollNanos) {
+            return nextSettlePollNanos;
         }
         boolean isBusy = engine.getDecidedCount() - checkpointedDecidedCount >= BUSY_OPERATION_COUNT;
         boolean needsCertification = !isCheckpointCertified && isCertifying;
         if (attempt == null && (store.isDamaged() || needsCertification)) {
-            attempt = new Attempt();
+            return startIfSettled(nowNanos);
         } else if (attempt == null && nowNanos >= (isBusy ? nextBusyStartNanos : nextStartNanos)) {
             if (engine.getDecidedCount() == checkpointedDecidedCount
                     && engine.getLastOperationPosition() == checkpointedOperationPosition) {
                 scheduleNext();
             } else {
-                attempt = new Attempt();
+                return startIfSettled(nowNanos);
             }
         }
         return attempt == null ? nextStartNanos : attempt.advance(nowNanos);
+    }
+
+    private long startIfSettled(long nowNanos) {
+        boolean storesEvicted = runtime.getCluster().layout().clusterVersion() >= EVICTED_BATCHES_VERSION;
+        if (engine.hasEvicted() && !(storesEvicted && engine.getCheckpoints().isSettled())) {
+            nextSettlePollNanos = nowNanos + SETTLE_POLL_NANOS;
+            return nextSettlePollNanos;
+        }
+        attempt = new Attempt();
+        return attempt.advance(nowNanos);
     }
 
     /** The jitter keeps the replicas of a ledger, and the ledgers on a disk, from checkpointing together. */
@@ -182,11 +218,13 @@ public final class Checkpointer {
         /** What the files have; null until they are read, and empty if they are not. */
         private @Nullable OptionalLong storedDigest;
 
+        private final @Nullable EvictedCopy evicted = engine.getCheckpoints().startEvictedCopy();
         private final byte[] engineState;
         private byte @Nullable [] idManifest;
         private boolean historyDurable;
         private boolean scanned;
         private boolean certified;
+        private boolean isAbandoned;
         private boolean committing;
         private long nextStepNanos;
 
@@ -199,9 +237,11 @@ public final class Checkpointer {
             engine.getCheckpoints().encodeState(encodedState);
             engineState = encodedState.toByteArray();
             historyDigest = engine.getHashes().getHistoryDigest();
+            LongPredicate isResident =
+                    EngineCheckpoints.decodeUndecidedPositions(new ByteReader(engineState))::contains;
             history.computeDigest(
                     decidedPosition,
-                    EngineCheckpoints.decodeUndecidedPositions(new ByteReader(engineState))::contains,
+                    evicted == null ? isResident : isResident.or(evicted::containsPosition),
                     digest -> storedDigest = digest);
             boolean full = store.needsFullCheckpoint();
             CheckpointStore.Writer started = store.startCheckpoint(full, engine.getAccountCount());
@@ -213,7 +253,10 @@ public final class Checkpointer {
             }
             history.sync(() -> historyDurable = true);
             idIndex.checkpoint(manifest -> idManifest = manifest);
-            certifier.certifyState(engineState, () -> certified = true);
+            certifier.certifyState(engineState, isCertified -> {
+                certified = isCertified;
+                isAbandoned |= !isCertified;
+            });
         }
 
         boolean isCertificationOverdue() {
@@ -232,6 +275,16 @@ public final class Checkpointer {
                 }
                 return nextStepNanos;
             }
+            isAbandoned |= evicted != null && evicted.isOutdated();
+            if (isAbandoned) {
+                return abandon();
+            }
+            if (evicted != null && !evicted.isComplete()) {
+                if (!writer.isBacklogged()) {
+                    writer.addEvictedBatch(evicted.readNextBatch());
+                }
+                return nowNanos + AccountTable.Snapshot.STEP_INTERVAL_NANOS;
+            }
             if (historyDurable && idManifest != null && storedDigest != null && certified && !committing) {
                 if (storedDigest.orElse(historyDigest) != historyDigest) {
                     throw new CorruptDataException(
@@ -245,7 +298,8 @@ public final class Checkpointer {
                                         historyDigest,
                                         isCertifying,
                                         idManifest,
-                                        engineState)
+                                        engineState,
+                                        evicted == null ? new long[0] : evicted.getPositions())
                                 .encode(),
                         () -> {
                             idIndex.confirmCheckpoint();
@@ -254,12 +308,25 @@ public final class Checkpointer {
                             checkpointDecidedPosition = decidedPosition;
                             checkpointUnhashedSum = unhashedSum;
                             isCheckpointCertified = isCertifying;
+                            hasEvictedBatches = evicted != null;
                             history.retainAfter(decidedPosition);
                             attempt = null;
                             scheduleNext();
                         });
             }
             return Long.MAX_VALUE;
+        }
+
+        /** Ends the attempt once the id index can start another checkpoint, and returns a deadline. */
+        private long abandon() {
+            if (idManifest == null || storedDigest == null) {
+                return Long.MAX_VALUE;
+            }
+            writer.abandon();
+            checkpointedOperationPosition = -1;
+            attempt = null;
+            scheduleNext();
+            return nextStartNanos;
         }
     }
 }

@@ -151,10 +151,13 @@ public final class Replica implements ReplicaView {
         engine = new LedgerEngine(runtime, ledger, loaded.accounts(), history, idIndex);
         try {
             if (metadata != null) {
-                engine.getCheckpoints()
-                        .restoreState(new ByteReader(metadata.engineState()), !directory.hasUnverifiedOutcomes());
+                boolean usesStoredOutcomes = !directory.hasUnverifiedOutcomes();
+                checkpoints.visitEvictedBatches(batch -> engine.restoreEvictedBatch(
+                        directory.getDirectory(ReplicaPart.EVICTED), batch, usesStoredOutcomes));
+                engine.getCheckpoints().restoreState(new ByteReader(metadata.engineState()), usesStoredOutcomes);
             }
         } catch (CorruptDataException exception) {
+            engine.close();
             history.close();
             idIndex.close();
             throw exception;
@@ -208,7 +211,11 @@ public final class Replica implements ReplicaView {
                 services.transferLinks(),
                 (scanner, range, file) -> SegmentSummary.build(scanner, ledger, range, file));
         snapshotServer = new SnapshotServer(
-                runtime, ledger, checkpointer::openSnapshot, maintenance::getLocalRange, services.transfers());
+                runtime,
+                ledger,
+                () -> checkpointer.openSnapshot(maintenance.getDeletablePosition()),
+                maintenance::getLocalRange,
+                services.transfers());
         ArchiveContext archiveContext = maintenance.getArchiveContext();
         archiver = archiveContext == null
                 ? null
@@ -222,7 +229,7 @@ public final class Replica implements ReplicaView {
                     services.backupQueue(),
                     engine,
                     directory.getDirectory(ReplicaPart.UPLOADS),
-                    checkpointer::openSnapshot);
+                    () -> checkpointer.openBackupSnapshot(maintenance.getDeletablePosition()));
         }
         long restoredPosition = runtime.getCluster().settings().get(SettingKeys.RESTORED_POSITION);
         restore = objects == null
@@ -270,7 +277,9 @@ public final class Replica implements ReplicaView {
                             !diskFull && !isRecovering() && !catchUp.isActive()));
         }
         snapshotServer.doWork(nowNanos);
-        if (!isRecovering() && !diskFull) {
+        if (diskFull) {
+            checkpointer.releaseHistory();
+        } else if (!isRecovering()) {
             deadline = Math.min(deadline, Math.min(checkpointer.doWork(nowNanos), certifier.doWork(nowNanos)));
         }
         deadline = Math.min(deadline, maintenance.doWork(nowNanos, getDecidedPosition()));

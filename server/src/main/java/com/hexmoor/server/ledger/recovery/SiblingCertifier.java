@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * the state's accounts to those that the sibling has confirmed.
  * The state also has the checks and effects of its undecided operations, which no replay computes again. The sibling must therefore
  * have the same ones for those that are still undecided, and the stored bytes must lead to them and to the outcomes of the others.
+ *
+ * <p>Evicted operations are only hashed, so a state is abandoned when they change, and at each eviction.
  */
 public final class SiblingCertifier implements Certifier {
     private static final long MIN_POLL_INTERVAL_NANOS = 100_000_000;
@@ -41,7 +44,7 @@ public final class SiblingCertifier implements Certifier {
     private static final int MAX_OFFER_COUNT = 2;
 
     /** What the checkpoint stores. */
-    private record State(DecidedAccounts accounts, StoredGraph graph) {}
+    private record State(DecidedAccounts accounts, StoredGraph graph, long evictedHash) {}
 
     /** The verdicts of a request, and the accounts behind each of its state hashes. */
     private record Offer(Verdicts verdicts, Map<Long, DecidedAccounts> accountsByHash) {}
@@ -51,7 +54,7 @@ public final class SiblingCertifier implements Certifier {
     private final LedgerEngine engine;
     private final ReplicaClient siblings;
     private final BackgroundQueue queue;
-    private @Nullable Runnable onCertified;
+    private @Nullable Consumer<Boolean> onFinished;
     /** Also identifies the requests. */
     private long startNanos;
 
@@ -73,15 +76,18 @@ public final class SiblingCertifier implements Certifier {
         this.engine = engine;
         this.siblings = siblings;
         queue = runtime.createBackgroundQueue("certify");
+        engine.addEvictionListener(() -> reportResult(false));
     }
 
     @Override
-    public void certifyState(byte[] engineState, Runnable onCertified) {
-        this.onCertified = onCertified;
+    public void certifyState(byte[] engineState, Consumer<Boolean> onFinished) {
+        this.onFinished = onFinished;
         startNanos = runtime.getNanoTime();
         nextPollNanos = startNanos;
         state = new State(
-                engine.getHashes().captureAccounts(), engine.getCheckpoints().wrapStoredGraph(engineState));
+                engine.getHashes().captureAccounts(),
+                engine.getCheckpoints().wrapStoredGraph(engineState),
+                engine.getHashes().hashEvicted(Long.MAX_VALUE));
         offers.clear();
         undecidedHash = engine.getHashes().hashUndecided(state.accounts().getPosition());
         engine.getHashes().getCommonHashes().setKeepsAccounts(true);
@@ -90,7 +96,7 @@ public final class SiblingCertifier implements Certifier {
 
     /** Returns for how long the present call of {@link #certifyState} has waited, or 0. */
     public long getWaitNanos() {
-        return onCertified == null ? 0 : runtime.getNanoTime() - startNanos;
+        return onFinished == null ? 0 : runtime.getNanoTime() - startNanos;
     }
 
     /** Must be called between inputs, and returns a deadline. Throws {@link CorruptDataException} if the state was wrong. */
@@ -98,15 +104,19 @@ public final class SiblingCertifier implements Certifier {
         if (failure != null) {
             throw failure;
         }
-        if (state == null || engine.hasEvicted()) {
+        if (state == null) {
             return Long.MAX_VALUE;
         }
         if (nowNanos >= nextPollNanos) {
+            if (engine.getHashes().hashEvicted(Long.MAX_VALUE) != state.evictedHash()) {
+                reportResult(false);
+                return Long.MAX_VALUE;
+            }
             nextPollNanos = nowNanos
                     + Math.clamp((nowNanos - startNanos) / 2, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
             Verdicts verdicts =
                     engine.getHashes().captureVerdicts(state.accounts().getPosition());
-            updateUndecidedHash(verdicts.getHash());
+            updateUndecidedHash(verdicts.getHash() + state.evictedHash());
             DecidedAccounts present = engine.getHashes().captureAccounts();
             long cursorHash = engine.getHashes().computeHash(present);
             Map<Long, DecidedAccounts> offeredAccounts =
@@ -145,7 +155,6 @@ public final class SiblingCertifier implements Certifier {
                         .filter(hash ->
                                 hasSameInput && hash == engine.getHashes().computeDecidedHash()));
         if (matchedHash.isPresent()
-                && !engine.hasEvicted()
                 && request.getVerdictHash() == engine.getHashes().hashUndecided(request.getPosition())) {
             link.send(SchemaMessages.encodeMessage(
                     ledger,
@@ -161,14 +170,17 @@ public final class SiblingCertifier implements Certifier {
     public void onStateMatch(ByteReader reply) {
         StateMatch match = SchemaMessages.parseBody(StateMatch.parser(), reply);
         State stored = state;
+        if (stored == null) {
+            return;
+        }
         Offer offer = offers.stream()
-                .filter(candidate -> candidate.verdicts().getHash() == match.getVerdictHash()
+                .filter(candidate -> candidate.verdicts().getHash() + stored.evictedHash() == match.getVerdictHash()
                         && candidate.accountsByHash().containsKey(match.getHash()))
                 .findFirst()
                 .orElse(null);
         DecidedAccounts confirmed =
                 offer == null ? null : offer.accountsByHash().get(match.getHash());
-        if (stored == null || offer == null || confirmed == null || match.getRequestId() != startNanos) {
+        if (offer == null || confirmed == null || match.getRequestId() != startNanos) {
             return;
         }
         state = null;
@@ -199,17 +211,29 @@ public final class SiblingCertifier implements Certifier {
     }
 
     private void finishCertification(long requestId, State checked, Result result) {
-        Runnable callback = onCertified;
+
         if (result == Result.INCONSISTENT) {
             failure = new CorruptDataException("the accounts and undecided operations at position="
                     + checked.accounts().getPosition()
                     + " and the later history do not lead to the state that a sibling has confirmed");
-        } else if (requestId == startNanos && result == Result.INCONCLUSIVE) {
-            state = checked;
-        } else if (requestId == startNanos && callback != null) {
-            onCertified = null;
+        } else if (requestId == startNanos && onFinished != null) {
+            // The bounds of evicted operations can become tighter than those that the state has.
+            if (result == Result.INCONCLUSIVE && checked.evictedHash() == 0) {
+                state = checked;
+            } else {
+                reportResult(result == Result.CONSISTENT);
+            }
+        }
+    }
+
+    private void reportResult(boolean isCertified) {
+        Consumer<Boolean> callback = onFinished;
+        if (callback != null) {
+            onFinished = null;
+            state = null;
+            offers.clear();
             engine.getHashes().getCommonHashes().setKeepsAccounts(false);
-            callback.run();
+            callback.accept(isCertified);
         }
     }
 

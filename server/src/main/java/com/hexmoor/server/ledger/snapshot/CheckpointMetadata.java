@@ -8,7 +8,9 @@ import com.hexmoor.server.ledger.history.HistoryVerifier;
 import com.hexmoor.server.ledger.ids.IdIndex;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.runtime.DiskFile;
+import java.util.Arrays;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param historyDigest see {@link EngineHashes#getHistoryDigest}
  * @param isCertified false if a migration has written it
+ * @param evictedPositions those of the operations in the evicted batches of the checkpoint, in ascending order
  */
 public record CheckpointMetadata(
         long historyPosition,
@@ -24,7 +27,8 @@ public record CheckpointMetadata(
         long historyDigest,
         boolean isCertified,
         byte[] idManifest,
-        byte[] engineState) {
+        byte[] engineState,
+        long[] evictedPositions) {
     public static CheckpointMetadata decode(byte[] bytes) {
         var in = new ByteReader(bytes);
         return new CheckpointMetadata(
@@ -33,18 +37,33 @@ public record CheckpointMetadata(
                 in.readLong(),
                 in.readBoolean(),
                 in.readSizedBytes(),
-                in.readSizedBytes());
+                in.readSizedBytes(),
+                decodePositions(in));
+    }
+
+    private static long[] decodePositions(ByteReader in) {
+        var positions = LongStream.builder();
+        for (long position = 0; in.hasRemaining(); ) {
+            position += in.readVarint();
+            positions.add(position);
+        }
+        return positions.build().toArray();
     }
 
     public byte[] encode() {
-        return new ByteWriter()
+        ByteWriter out = new ByteWriter()
                 .writeVarint(historyPosition)
                 .writeVarint(decidedPosition)
                 .writeLong(historyDigest)
                 .writeBoolean(isCertified)
                 .writeSizedBytes(idManifest)
-                .writeSizedBytes(engineState)
-                .toByteArray();
+                .writeSizedBytes(engineState);
+        long previousPosition = 0;
+        for (long position : evictedPositions) {
+            out.writeVarint(position - previousPosition);
+            previousPosition = position;
+        }
+        return out.toByteArray();
     }
 
     /**
@@ -62,6 +81,8 @@ public record CheckpointMetadata(
     }
 
     public LongHashSet decodeUndecidedPositions() {
-        return EngineCheckpoints.decodeUndecidedPositions(new ByteReader(engineState));
+        LongHashSet positions = EngineCheckpoints.decodeUndecidedPositions(new ByteReader(engineState));
+        Arrays.stream(evictedPositions).forEach(positions::add);
+        return positions;
     }
 }

@@ -11,12 +11,14 @@ import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.OperationKind;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.protocol.codec.RecordPayload;
+import com.hexmoor.protocol.effect.HoldEffect;
 import com.hexmoor.server.ledger.engine.state.Accounts;
 import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.messages.LogCursor;
 import com.hexmoor.server.messages.ResultStream;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.Decision;
+import com.hexmoor.server.scheduling.EvictedCopy;
 import com.hexmoor.server.scheduling.EvictedOperations;
 import com.hexmoor.server.scheduling.HoldChange;
 import com.hexmoor.server.scheduling.LegRead;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -110,6 +113,15 @@ class HoldExecutionTest {
                     .isEqualTo(resident.engine.getReads().listUndecidedPositions());
             assertThat(evicting.engine.getHashes().computeDecidedHash())
                     .isEqualTo(resident.engine.getHashes().computeDecidedHash());
+            // A resolution that waits for an evicted hold prevents checkpoints.
+            if (resident.listUndecidedOperations()
+                    .noneMatch(operation -> operation.getHoldEffect() == HoldEffect.RESERVE)) {
+                assertThat(evicting.engine.getCheckpoints().isSettled()).isTrue();
+            }
+            assertThat(evicting.engine.getHashes().hashUndecided(log.steps.size() / 2))
+                    .isEqualTo(resident.engine.getHashes().hashUndecided(log.steps.size() / 2));
+            assertThat(evicting.engine.getHashes().hashUndecided(Long.MAX_VALUE))
+                    .isEqualTo(resident.engine.getHashes().hashUndecided(Long.MAX_VALUE));
         }
 
         evicting.decideAll();
@@ -117,6 +129,28 @@ class HoldExecutionTest {
         evicting.checkFinalState();
         assertThat(evicting.engine.getHashes().getStateHash())
                 .isEqualTo(resident.engine.getHashes().getStateHash());
+    }
+
+    /** The restored engine gets no result from another ledger. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void restoredBatchesTakeTheOutcomesInTheHistory(int seed) {
+        var log = new Log(seed);
+        var replica = new Replica(
+                log,
+                new SplittableRandom(seed),
+                LongStream.range(1, log.steps.size()).boxed().collect(Collectors.toSet()),
+                Mode.EVICTIONS);
+        replica.finishPasses();
+        if (replica.engine.getCheckpoints().isSettled()) {
+            replica.restartFromCheckpoint(replica::decideAll);
+            for (int round = 0; round < 2000 && replica.engine.getUndecidedCount() > 0; round++) {
+                replica.nowNanos += 60_000_000_000L;
+                replica.engine.advanceEvicted(replica.nowNanos, true);
+            }
+            assertThat(replica.engine.getUndecidedCount()).isZero();
+            replica.checkFinalState();
+        }
     }
 
     @Test
@@ -358,6 +392,7 @@ class HoldExecutionTest {
         private Accounts accounts = harness.accounts;
         private @Nullable StoredGraph storedGraph;
         private long storedPosition;
+        private long storedEvictedHash;
         private int waitingReadCount;
         private long nowNanos;
 
@@ -381,6 +416,7 @@ class HoldExecutionTest {
                     readAccounts(end);
                 } else if (mode == Mode.EVICTIONS) {
                     if (random.nextInt(4) == 0) {
+                        storedGraph = null;
                         engine.tryEvictUndecided(
                                 "evicted", new EvictedOperations.BatchLimits(1 << 20, random.nextInt(1, 20)));
                     }
@@ -388,8 +424,11 @@ class HoldExecutionTest {
                     for (int round = random.nextInt(-2, 3); round > 0; round--) {
                         advancePass();
                     }
+                    if (random.nextInt(4) == 0 && engine.getCheckpoints().isSettled()) {
+                        restartFromCheckpoint(() -> {});
+                    }
                 } else if (random.nextInt(4) == 0) {
-                    restartFromCheckpoint();
+                    restartFromCheckpoint(() -> {});
                 }
             }
             deliverResults(undeliveredPositions, undeliveredPositions.size(), false);
@@ -547,7 +586,9 @@ class HoldExecutionTest {
 
         /** The previous checkpoint must agree with every later state. */
         private void verifyStoredGraph() {
-            if (storedGraph == null || log.unit != 1) {
+            if (storedGraph == null
+                    || log.unit != 1
+                    || storedEvictedHash != engine.getHashes().hashEvicted(Long.MAX_VALUE)) {
                 return;
             }
             var record = new HistoryRecord();
@@ -562,21 +603,34 @@ class HoldExecutionTest {
             assertThat(result).isNotEqualTo(StoredGraphCheck.Result.INCONSISTENT);
         }
 
-        private void restartFromCheckpoint() {
+        /** beforeCrash runs between the checkpoint and the restart. */
+        private void restartFromCheckpoint(Runnable beforeCrash) {
             long undecidedHash = engine.getHashes().hashUndecided(Long.MAX_VALUE);
             var state = new ByteWriter();
             engine.getCheckpoints().encodeState(state);
             verifyStoredGraph();
             storedGraph = engine.getCheckpoints().wrapStoredGraph(state.toByteArray());
             storedPosition = engine.getCursor().position();
+            storedEvictedHash = engine.getHashes().hashEvicted(Long.MAX_VALUE);
+            var batches = new ArrayList<ByteReader>();
+            for (EvictedCopy copy = engine.getCheckpoints().startEvictedCopy(); copy != null && !copy.isComplete(); ) {
+                batches.add(copy.readNextBatch());
+            }
             var restored = new Accounts(runtime);
             engine.getCheckpoints()
                     .startCheckpointScan(true, restored::restoreAccount)
                     .advance(Integer.MAX_VALUE);
+            int undecidedCount = engine.getUndecidedCount();
+            beforeCrash.run();
+            boolean hasLaterOutcomes = engine.getUndecidedCount() < undecidedCount;
             accounts = restored;
+            engine.close();
             engine = new LedgerEngine(runtime, 0, accounts, harness.history, harness.idIndex);
+            batches.forEach(batch -> engine.restoreEvictedBatch("evicted", batch, true));
             engine.getCheckpoints().restoreState(new ByteReader(state.toByteArray()));
-            assertThat(engine.getHashes().hashUndecided(Long.MAX_VALUE)).isEqualTo(undecidedHash);
+            if (!hasLaterOutcomes) {
+                assertThat(engine.getHashes().hashUndecided(Long.MAX_VALUE)).isEqualTo(undecidedHash);
+            }
             // A checkpoint omits the other ledgers' passed checks, so a replica fetches them again.
             for (long position = 1; position <= engine.getCursor().position(); position++) {
                 if (engine.findUndecided(position) != null

@@ -18,7 +18,7 @@ public final class DecidedAccounts {
     private final long position;
     private final long hash;
 
-    /** Ascending. */
+    /** Ascending, and without the evicted operations. */
     final long[] undecidedPositions;
 
     /** position is that of the last executed operation, or a later one before the next. */
@@ -28,7 +28,7 @@ public final class DecidedAccounts {
         hash = accounts.getHash()
                 + accounts.openHolds.getHash()
                 - accounts.sums.hashUndecidedAmounts(StateHashes::hashAmount);
-        undecidedPositions = graph.listUndecidedPositions();
+        undecidedPositions = graph.listResidentPositions();
     }
 
     public long getPosition() {
@@ -39,7 +39,7 @@ public final class DecidedAccounts {
         return hash;
     }
 
-    /** Returns whether the operations that the history of ledger shows as committed since this state lead to later. It blocks. */
+    /** Returns whether the operations that the history of ledger shows as committed since this state lead to later. Both must have the same evicted operations. It blocks. */
     public boolean leadsTo(DecidedAccounts later, HistoryScanner scanner, int ledger) {
         var operation = new Operation();
         var in = new ByteReader();

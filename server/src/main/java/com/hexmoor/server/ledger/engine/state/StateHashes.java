@@ -6,6 +6,7 @@ import com.hexmoor.server.files.BitMixer;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.history.RecordDigest;
 import com.hexmoor.server.scheduling.DependencyGraph;
+import com.hexmoor.server.scheduling.EvictedOperations;
 import com.hexmoor.server.scheduling.HoldChange;
 import com.hexmoor.server.scheduling.UndecidedLegs;
 import java.util.ArrayDeque;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * operations, the sum of the opening balances, the ids, the unhashed input, and the outcome of every executed operation, which may be UNDECIDED.
  *
  * <p>Replicas decide in different orders, so each hash follows the later outcomes of the operations through its position. Two
- * correct replicas thus reach equal hashes even if some operations stay undecided. Different hashes prove nothing.
+ * correct replicas thus reach equal hashes even if some operations stay undecided. Different hashes prove nothing. A hash does not follow the
+ * operations that were evicted at its capture.
  */
 public final class StateHashes {
     private static final int MAX_RECENT_COUNT = 64;
@@ -62,7 +64,13 @@ public final class StateHashes {
         for (long position : decided.undecidedPositions) {
             hash += RecordDigest.hashOutcome(position, Outcome.UNDECIDED);
         }
-        return hash;
+        EvictedOperations evicted = accounts.queues.evicted;
+        return evicted == null
+                ? hash
+                : hash
+                        + evicted.streamPositions()
+                                .map(position -> RecordDigest.hashOutcome(position, Outcome.UNDECIDED))
+                                .sum();
     }
 
     /** Adds hash, which is the result of {@link #computeHash} for decided. */
