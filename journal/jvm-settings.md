@@ -65,7 +65,7 @@ It warms up sooner, but hides nothing and costs a tenth of the peak for good, so
 
 A real node compiles much more, and gains more. On three eight-core machines the third row cut each machine's compilation from 119-144
 CPU-seconds to 53-71, and a closed loop reached 810,000/s without it and 850,000/s with it (one run each). Every node has the second row,
-and a node with one core the third.
+and a node with one core the third; [later](cold-start-on-two-cores.md) also one with two.
 
 ## Start-up
 
@@ -79,6 +79,6 @@ CPU time of one ledger node until a second after it answers HTTP, three alternat
 
 Class loading logs showed the first surprise: Netty wraps the node's key in a PKCS12 store, whose key derivation runs long enough to be compiled. The second row is in use.
 
-The archive (`-XX:ArchiveClassesAtExit`) is not. It needs a training run for each build, and is ignored once the jars' modification times change, as they do when a release is copied. It would save about 1.6 s of CPU for each node, which matters for over a hundred nodes on two cores. `HEXMOOR_JAVA_OPTIONS` can pass one.
+The archive (`-XX:ArchiveClassesAtExit`) is not. It needs a training run for each build, and is ignored once the jars' modification times change, as they do when a release is copied. It would save about 1.6 s of CPU for each node, which matters for over a hundred nodes on two cores. `HEXMOOR_JAVA_OPTIONS` can pass one. A node [now writes its own](cold-start-on-two-cores.md).
 
 132 idle nodes took 17 GB of resident memory together.
