@@ -31,6 +31,10 @@ the CPU times are comparable, and each is one run unless it says otherwise.
 With the first three, C2's total on the 120 machines fell from 20-24 to 12-17 s on the ledger nodes of USD and EUR, and from 14-17 to 7-8 s on relays and
 sequencers. The layout and the order of the loads differed too.
 
+With the longer scratch traffic too, and the compact layout, a new cluster there got 200,000/s about 75 s after its start, and refused none. The first
+seconds' p99 was 177, 113, 150 and 93 ms, against 93 ms in the following run. C2 used 0.3 to 3.1 s on the sampled nodes in those 25 s. The ledger
+nodes' scratch traffic ran until its timeout. A restart of every node has not been measured there since these changes.
+
 **The faster start exposed a race.** A gateway had opened its port after 5 s without a leader. Once the leader came sooner, the first gateway
 that was ready got every client, and the others saw an advancing log and ran scratch traffic for 5 to 6 s, as in a rolling restart.
 `NodeWarmUpTest` shows it.
