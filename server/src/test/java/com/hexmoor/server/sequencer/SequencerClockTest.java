@@ -609,6 +609,50 @@ class SequencerClockTest {
         checkBatchTime(0, ROUNDING_ERROR_MILLIS);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {40, -40, DAY_MILLIS})
+    void stampWithAConstantOffsetSavesTheRoundTrip(long offsetMillis) {
+        measureStampOffsets(offsetMillis);
+        delayFollowers(SECOND / 50);
+        assertThat(measurePlacementMillis(findForeignGateway())).isBetween(20L, 23L);
+        checkBatchTime(0, ROUNDING_ERROR_MILLIS);
+    }
+
+    /** Some jumps of the leader equal the gateways' offset, and so make the uncorrected stamps agree. */
+    @ParameterizedTest
+    @CsvSource({"40, 40", "40, 20", "-40, 40", "-40, 4", "40, 5000"})
+    void correctedStampsDoNotHideAJumpOfTheLeader(long offsetMillis, long jumpMillis) {
+        measureStampOffsets(offsetMillis);
+        advanceLeaderClockSource(jumpMillis);
+        long startMillis = SimulatedProcess.getTrueEpochMillis(group.scheduler);
+        long endMillis = startMillis + measurePlacementMillis(findForeignGateway());
+        assertThat(group.gateways.get(findForeignGateway()).placements.getLast().timeMillis())
+                .isBetween(startMillis - ROUNDING_ERROR_MILLIS, endMillis + ROUNDING_ERROR_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {40, -40, -1000})
+    void correctedStampsDoNotHideASuspensionOfTheLeader(long offsetMillis) {
+        measureStampOffsets(offsetMillis);
+        checkBatchTimeAfterSuspension(() -> {});
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {MAX_SLEW_PARTS_PER_MILLION, -MAX_SLEW_PARTS_PER_MILLION})
+    void offsetsThatAreMeasuredDuringASlewOfTheLeaderDoNotHideIt(long partsPerMillion) {
+        group.getMachine(leader).getRunningProcess().startClockDrift(partsPerMillion);
+        measureStampOffsets(40);
+        checkBatchTimesForTwoSeconds();
+    }
+
+    /** Gives the gateways' clocks offsetMillis, and lets each send enough chunks for the leader to measure it. */
+    private void measureStampOffsets(long offsetMillis) {
+        setClockOffsets(node -> node.role() == Role.GATEWAY, offsetMillis);
+        for (int count = 0; count < 40 * group.gateways.size(); count++) {
+            measurePlacementMillis(count % group.gateways.size());
+        }
+    }
+
     /** Any offset of the gateways, small ones included, leaves the time within the rounding error. */
     @Test
     void inexactStampsDoNotMoveTheTime() {

@@ -62,7 +62,8 @@ public final class Proposer {
      *
      * @param expiresAtMillis the earliest expiry of its tokens. No batch with that time or a later one has the chunk.
      */
-    private record PendingChunk(SubmittedChunk submitted, long clockRound, long minTimeMillis, long expiresAtMillis) {}
+    private record PendingChunk(
+            int gateway, SubmittedChunk submitted, long clockRound, long minTimeMillis, long expiresAtMillis) {}
 
     private final NodeRuntime runtime;
     private final Raft raft;
@@ -213,6 +214,7 @@ public final class Proposer {
             }
             lastPendingNumbers.put(chunk.session(), chunk.sequenceNumber());
             pendingChunks.add(new PendingChunk(
+                    gateway,
                     submitted,
                     clockRounds.getStartedRound() + 1,
                     stamps.addStamp(gateway, submitted.stampMillis()),
@@ -424,6 +426,12 @@ public final class Proposer {
     }
 
     private void appendConfirmedChunks() {
+        for (PendingChunk chunk : pendingChunks) {
+            if (!isTimeKnown(chunk.clockRound)) {
+                break;
+            }
+            stamps.recordRound(chunk.gateway, chunk.submitted.stampMillis(), clockRounds.getConfirmedEpochMillis());
+        }
         appendChunks(this::hasConfirmedChunk, clockRounds.getConfirmedEpochMillis());
     }
 

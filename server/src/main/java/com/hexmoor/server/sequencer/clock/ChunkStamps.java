@@ -3,12 +3,15 @@ package com.hexmoor.server.sequencer.clock;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.runtime.NodeRuntime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Confirms times of the {@link GroupClock} by the wall-clock stamps of gateways' chunks, which saves the round trip of
  * {@link ClockRounds}. A confirmed time is right if either the group's time or the gateways' clocks are: it is ahead of
- * neither, and behind neither by more than 2 ms and three quarters of a round trip between sequencers. See journal/chunk-stamps.md.
+ * neither, and behind neither by more than 2 ms and three quarters of a round trip between sequencers.
+ * Each stamp is first corrected by its gateway's {@link StampOffset}. See journal/chunk-stamps.md.
  */
 public final class ChunkStamps {
     /** The minimum time of a chunk that only a round can confirm. */
@@ -20,6 +23,9 @@ public final class ChunkStamps {
 
     /** Whether no peer has another clock than this node's, so that a round proves no more than any stamp. */
     private final boolean isSingleHost;
+
+    /** By the gateway's node index. */
+    private final Map<Integer, StampOffset> offsets = new HashMap<>();
 
     private long confirmedEpochMillis = GroupClock.UNKNOWN_TIME;
 
@@ -56,17 +62,30 @@ public final class ChunkStamps {
         // A stamp from another region is half a round trip old at best, so that alone would leave no margin for
         // queueing.
         long toleranceMillis = GroupClock.ROUNDING_ERROR_MILLIS + 3 * roundTripNanos / 4_000_000;
-        // The clocks of one zone may be slewed together, so only another zone's shows that a time has passed.
-        if (sender.zone() != runtime.getSelf().zone()
-                && stampMillis >= groupMillis - toleranceMillis
-                && stampMillis <= groupMillis + toleranceMillis) {
-            confirmedEpochMillis = Math.max(confirmedEpochMillis, Math.min(stampMillis + 1, groupMillis));
+        StampOffset offset = getOffset(gateway);
+        long correctedMillis = offset.correctStamp(stampMillis);
+        if (correctedMillis >= groupMillis - toleranceMillis && correctedMillis <= groupMillis + toleranceMillis) {
+            offset.discardSamples();
+            // The clocks of one zone may be slewed together, so only another zone's shows that a time has passed.
+            if (sender.zone() != runtime.getSelf().zone()) {
+                confirmedEpochMillis = Math.max(confirmedEpochMillis, Math.min(correctedMillis + 1, groupMillis));
+            }
         }
-        return Math.max(stampMillis, groupMillis) - toleranceMillis;
+        return Math.max(correctedMillis, groupMillis) - toleranceMillis;
+    }
+
+    /** Reports that a round which started after the arrival of such a chunk has confirmed roundEpochMillis. */
+    public void recordRound(int gateway, long stampMillis, long roundEpochMillis) {
+        getOffset(gateway).addSample(stampMillis, roundEpochMillis);
+    }
+
+    private StampOffset getOffset(int gateway) {
+        return offsets.computeIfAbsent(gateway, _ -> new StampOffset());
     }
 
     /** Forgets the confirmed time, because the group's time may step back. */
     public void reset() {
         confirmedEpochMillis = GroupClock.UNKNOWN_TIME;
+        offsets.clear();
     }
 }
