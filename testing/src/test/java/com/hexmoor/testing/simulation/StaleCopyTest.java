@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.model.LedgerOperation;
+import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.Result;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
@@ -111,14 +112,77 @@ class StaleCopyTest {
         assertThat(replicas.getLast().getStatus().problems()).anyMatch(problem -> problem.contains("answers nothing"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void conflictOfAbandonedStandbysRebuildsNoCopy(int stoppedReplicaCount) {
+        forkAtAnUndecidedExchange();
+        // The lag then exceeds snapshot_min_lag_bytes.
+        commitTransfers("USD", 2, LOST_COUNT);
+        replicas.subList(0, stoppedReplicaCount).forEach(SimulatedMachine::crash);
+        restartMachines(standbys);
+        scheduler.runFor(20 * SECOND);
+
+        assertThat(cluster.context.getCluster().getLogEvents())
+                .filteredOn(event -> event.name().equals("replica_rebuilding"))
+                .isEmpty();
+        assertThat(standbys)
+                .allSatisfy(standby -> assertThat(standby.getStatus().problems())
+                        .anyMatch(problem -> problem.contains("USD") && problem.contains("answers nothing")));
+    }
+
+    @Test
+    void abandonedStandbysThatReachNoSequencerDoNotOutvoteTheLastReplica() {
+        forkAtAnUndecidedExchange();
+        replicas.subList(0, 2).forEach(SimulatedMachine::crash);
+        restartMachines(standbys);
+        for (SimulatedMachine sequencer : cluster.context.findMachines(node -> node.role() == Role.SEQUENCER)) {
+            for (SimulatedMachine standby : standbys) {
+                network.block(standby.getConfig().index(), sequencer.getConfig().index());
+                network.block(sequencer.getConfig().index(), standby.getConfig().index());
+            }
+        }
+        scheduler.runFor(30 * SECOND);
+
+        assertThat(cluster.context.getCluster().getLogEvents())
+                .anyMatch(event -> event.name().equals("outcome_conflict"))
+                .noneMatch(event -> event.name().equals("replica_rebuilding")
+                        && event.nodeIndex() == replicas.getLast().getConfig().index());
+    }
+
+    /** The standbys' check of an undecided exchange has failed, and the current log has committed another one at its position. */
+    private void forkAtAnUndecidedExchange() {
+        forkLog(standbys, () -> {
+            Stream.of("ledger-eur-0", "ledger-eur-1", "ledger-eur-2")
+                    .map(cluster::getMachine)
+                    .forEach(SimulatedMachine::pause);
+            submitItems(List.of(new Connection.Item(createExchange(FIRST_LOST_ID, Long.MAX_VALUE / 2), _ -> {})));
+            scheduler.runFor(SECOND / 10);
+        });
+        commitOperations(List.of(createExchange(1, 1)));
+    }
+
+    private static Transfer createExchange(long id, long dollars) {
+        List<Long> accounts = AccountUniverse.FUNDED_ACCOUNTS;
+        return Transfer.of(
+                new TransferId(0, id),
+                new Leg("EUR", accounts.getFirst(), -1),
+                new Leg("EUR", accounts.getLast(), 1),
+                new Leg("USD", accounts.getFirst(), -dollars),
+                new Leg("USD", accounts.getLast(), dollars));
+    }
+
     /** Isolates staleMachines, and returns all others to disks that lack the last LOST_COUNT transfers. */
     private void forkLog(List<SimulatedMachine> staleMachines) {
+        forkLog(staleMachines, () -> commitTransfers("USD", FIRST_LOST_ID, LOST_COUNT));
+    }
+
+    private void forkLog(List<SimulatedMachine> staleMachines, Runnable submitLostOperations) {
         List<SimulatedMachine> others = cluster.context.getCluster().getMachines().stream()
                 .filter(machine -> !staleMachines.contains(machine))
                 .toList();
         List<SimulatedDisk> oldDisks =
                 others.stream().map(machine -> machine.getDisk().copy()).toList();
-        commitTransfers("USD", FIRST_LOST_ID, LOST_COUNT);
+        submitLostOperations.run();
         staleMachines.forEach(machine -> network.isolate(machine.getConfig().index()));
         for (int index = 0; index < others.size(); index++) {
             others.get(index).crash();
@@ -136,19 +200,26 @@ class StaleCopyTest {
 
     private void commitTransfers(String ledger, long firstId, int transferCount) {
         List<Long> accounts = AccountUniverse.FUNDED_ACCOUNTS;
+        commitOperations(LongStream.range(firstId, firstId + transferCount)
+                .<LedgerOperation>mapToObj(
+                        id -> Transfer.of(new TransferId(0, id), ledger, accounts.getFirst(), accounts.getLast(), 1))
+                .toList());
+    }
+
+    private void commitOperations(List<LedgerOperation> operations) {
         var results = new ArrayList<Result>();
+        submitItems(operations.stream()
+                .map(operation -> new Connection.Item(operation, results::add))
+                .toList());
+        scheduler.runFor(5 * SECOND);
+        assertThat(results).hasSameSizeAs(operations).allMatch(Result::isCommitted);
+    }
+
+    private void submitItems(List<Connection.Item> items) {
         new FrameConnection(
                         cluster.context,
                         cluster.getMachine("gateway-0").getConfig().index(),
                         ClusterGenerator.ADMIN_TOKEN)
-                .submitItems(
-                        LongStream.range(firstId, firstId + transferCount)
-                                .<LedgerOperation>mapToObj(id -> Transfer.of(
-                                        new TransferId(0, id), ledger, accounts.getFirst(), accounts.getLast(), 1))
-                                .map(transfer -> new Connection.Item(transfer, results::add))
-                                .toList(),
-                        5000);
-        scheduler.runFor(5 * SECOND);
-        assertThat(results).hasSize(transferCount).allMatch(Result::isCommitted);
+                .submitItems(items, 5000);
     }
 }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class Supervisor {
     private static final long RESTART_CHECK_INTERVAL_NANOS = 500 * MILLISECOND;
     private static final String REBUILD_EVENT = "replica_rebuilding";
+    private static final String OUTVOTED_CAUSE = "its outcomes conflict with those of two other replicas";
 
-    /** A copy of an abandoned log has other operations at the current log's positions, so its outcomes can conflict with its siblings'. */
     private record StalePeriod(int nodeIndex, long startNanos, long endNanos) {
-        boolean excusesRebuild(LogEvent event) {
-            return event.name().equals(REBUILD_EVENT)
-                    && event.nodeIndex() == nodeIndex
-                    && startNanos <= event.timeNanos()
-                    && event.timeNanos() <= endNanos;
+        boolean containsEvent(LogEvent event) {
+            return event.nodeIndex() == nodeIndex && startNanos <= event.timeNanos() && event.timeNanos() <= endNanos;
         }
     }
 
@@ -101,11 +99,26 @@ final class Supervisor {
             PromiseViolation.require(
                     !Set.of(REBUILD_EVENT, "total_not_conserved").contains(event.name())
                             || damagedNodes.contains(event.nodeIndex())
-                            || stalePeriods.stream().anyMatch(period -> period.excusesRebuild(event))
+                            || stalePeriods.stream().anyMatch(period -> isStaleCopyOutvoted(event, period))
                             || rejectsCopiedHistory(event),
                     "replicas agree without rebuilding",
                     () -> getNodeId(event) + " logged " + event);
         }
+    }
+
+    /**
+     * A copy of an abandoned log that no sequencer contradicts can be outvoted, because it has other operations at the current log's positions.
+     * Its first snapshot or rebuild replaces those.
+     */
+    private boolean isStaleCopyOutvoted(LogEvent rebuild, StalePeriod period) {
+        return rebuild.name().equals(REBUILD_EVENT)
+                && rebuild.fields().getLast().equals(OUTVOTED_CAUSE)
+                && context.getCluster().getLogEvents().stream()
+                        .filter(event -> period.containsEvent(event)
+                                && Set.of(REBUILD_EVENT, "snapshot_installed").contains(event.name())
+                                && event.fields().get(1).equals(rebuild.fields().get(1)))
+                        .findFirst()
+                        .equals(Optional.of(rebuild));
     }
 
     /**

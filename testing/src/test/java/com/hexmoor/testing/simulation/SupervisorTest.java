@@ -27,7 +27,7 @@ class SupervisorTest {
     @Test
     void diskOfAnAbandonedLogExcusesOnlyRebuildsOfItsNodeAndPeriod() {
         long startNanos = cluster.context.getScheduler().getNowNanos();
-        logRebuild();
+        logOutvotedRebuild();
         supervisor.markStalePeriod(sibling, startNanos);
         assertThatThrownBy(supervisor::checkRebuilds).hasMessageContaining("replicas agree without rebuilding");
 
@@ -35,7 +35,24 @@ class SupervisorTest {
         supervisor.checkRebuilds();
 
         cluster.context.getScheduler().runFor(1);
+        logOutvotedRebuild();
+        assertThatThrownBy(supervisor::checkRebuilds).hasMessageContaining("replicas agree without rebuilding");
+    }
+
+    @Test
+    void diskOfAnAbandonedLogExcusesNoOtherCause() {
         logRebuild();
+        supervisor.markStalePeriod(receiver, cluster.context.getScheduler().getNowNanos());
+
+        assertThatThrownBy(supervisor::checkRebuilds).hasMessageContaining("replicas agree without rebuilding");
+    }
+
+    @Test
+    void diskOfAnAbandonedLogExcusesNothingAfterASnapshot() {
+        logSnapshot(receiver, sibling);
+        logOutvotedRebuild();
+        supervisor.markStalePeriod(receiver, cluster.context.getScheduler().getNowNanos());
+
         assertThatThrownBy(supervisor::checkRebuilds).hasMessageContaining("replicas agree without rebuilding");
     }
 
@@ -66,6 +83,16 @@ class SupervisorTest {
                 "sources",
                 source.getConfig().id());
         logEvent(target, "snapshot_installed", "ledger", "USD");
+    }
+
+    private void logOutvotedRebuild() {
+        logEvent(
+                receiver,
+                "replica_rebuilding",
+                "ledger",
+                "USD",
+                "cause",
+                "its outcomes conflict with those of two other replicas");
     }
 
     private void logRebuild() {

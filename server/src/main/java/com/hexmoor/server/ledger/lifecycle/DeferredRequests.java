@@ -11,16 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps each request from a replica until its {@link BranchCheck} has succeeded, and refuses it if that fails or takes too long. */
 final class DeferredRequests {
-    /** The replies to the replica's own requests, and the request for its status. Any other type waits. */
-    private static final Set<MessageType> UNCHECKED_TYPES = EnumSet.of(
+    /** Other copies' results, which could make a copy of an abandoned log discard its files. They wait while the replica is suspect. */
+    private static final Set<MessageType> COMPARED_TYPES = EnumSet.of(
             MessageType.OUTCOMES,
             MessageType.OUTCOME_CONFLICT,
             MessageType.OUTCOME_DIGEST,
+            MessageType.ID_RESULTS,
+            MessageType.STATE_MATCH);
+
+    /** The other replies to the replica's own requests, and the request for its status. Any further type waits. */
+    private static final Set<MessageType> UNCHECKED_TYPES = EnumSet.of(
             MessageType.HISTORY,
             MessageType.SLICE,
             MessageType.FILE_PIECE,
-            MessageType.ID_RESULTS,
-            MessageType.STATE_MATCH,
             MessageType.SNAPSHOT_MANIFEST,
             MessageType.SNAPSHOT_RANGE,
             MessageType.POSITION,
@@ -43,7 +46,9 @@ final class DeferredRequests {
 
     /** Returns false if the replica may handle the message now. */
     boolean deferIfUnconfirmed(Link link, MessageType type, ByteReader body, long nowNanos) {
-        if ((replica.branchCheck.isConfirmed() && requests.isEmpty()) || UNCHECKED_TYPES.contains(type)) {
+        if ((replica.branchCheck.isConfirmed() && requests.isEmpty())
+                || UNCHECKED_TYPES.contains(type)
+                || (COMPARED_TYPES.contains(type) && !replica.branchCheck.isSuspect())) {
             return false;
         }
         requests.add(new Request(link, type, body, nowNanos));
@@ -55,7 +60,8 @@ final class DeferredRequests {
     @Nullable
     Request pollRequest(long nowNanos) {
         while (!requests.isEmpty()) {
-            if (replica.branchCheck.isConfirmed()) {
+            if (replica.branchCheck.isConfirmed()
+                    || (COMPARED_TYPES.contains(requests.element().type) && !replica.branchCheck.isSuspect())) {
                 return removeOldest();
             }
             if (!replica.branchCheck.isContradicted()

@@ -232,7 +232,10 @@ public final class ReplicaHost {
             if (!admission.pollAdmission(nowNanos, current.getExecutedPosition())) {
                 return deadline;
             }
-            if (snapshots.doWork(nowNanos, current.catchUp, getHistoryBytes(), diskLow)) {
+            if (current.branchCheck.isContradicted()) {
+                snapshots.cancel("the log contradicts the replica, which keeps its files");
+            } else if (!current.branchCheck.isSuspect()
+                    && snapshots.doWork(nowNanos, current.catchUp, getHistoryBytes(), diskLow)) {
                 installSnapshot();
                 return Long.MAX_VALUE;
             }
@@ -474,10 +477,11 @@ public final class ReplicaHost {
     /** A conflict with a received outcome only reloads the files, because the sender may be the diverged one. */
     private void rebuild(CorruptDataException cause) {
         boolean isOwnHistory = getReplica().isRecovering();
+        boolean followsLog = getReplica().branchCheck.followsLog();
         closeReplica();
         if (cause instanceof OutcomeConflictException conflict && !isOwnHistory) {
             runtime.log(Level.ERROR, "outcome_conflict", "ledger", code, "cause", String.valueOf(cause.getMessage()));
-            conflicts.onConflict(conflict);
+            conflicts.onConflict(conflict, followsLog);
             backoff.scheduleOpening(runtime.getNanoTime(), MIN_CONFLICT_DELAY_NANOS);
         } else if (cause instanceof ConservationCheck.ImbalanceException) {
             runtime.log(

@@ -41,6 +41,12 @@ public final class BranchCheck {
     /** The {@link NodeRuntime#getBranchCount} at the start of the check that has last succeeded. */
     private int confirmedBranchCount = UNCONFIRMED;
 
+    /** The branch count of the last check that no sequencer has decided. */
+    private int checkedBranchCount = UNCONFIRMED;
+
+    /** The branch count at which another node's input has last continued the replica's. */
+    private int extendedBranchCount = UNCONFIRMED;
+
     private boolean isContradicted;
     private @Nullable CheckCall call;
     private long nextCheckNanos;
@@ -67,6 +73,24 @@ public final class BranchCheck {
     /** Returns whether the log's last answer was that it has other operations. */
     public boolean isContradicted() {
         return isContradicted;
+    }
+
+    /**
+     * Returns whether other copies' results must neither be compared with this replica's nor replace them: it is contradicted, or its first check is pending. Later
+     * checks do not count, because no sequencer can confirm a replica that is behind the log's oldest segment.
+     */
+    public boolean isSuspect() {
+        return !isConfirmed() && (isContradicted || checkedBranchCount != getBranchCount());
+    }
+
+    /** Returns whether the replica is confirmed, or the input of a confirmed source has continued its own. */
+    public boolean followsLog() {
+        return isConfirmed() || (!isContradicted && extendedBranchCount == getBranchCount());
+    }
+
+    /** Reports input from a sequencer or a sibling that matches the replica's input hash. */
+    void onInputExtended() {
+        extendedBranchCount = getBranchCount();
     }
 
     /** Returns the argument of {@link #confirmInput} for a check that starts now. */
@@ -174,6 +198,7 @@ public final class BranchCheck {
         @Override
         protected void onRoutesExhausted(long nowNanos) {
             if (getPendingAttempts().isEmpty() || nowNanos - startNanos >= REPLY_TIMEOUT_NANOS) {
+                checkedBranchCount = branchCount;
                 nextCheckNanos = nowNanos + RETRY_INTERVAL_NANOS;
                 endCall();
             }

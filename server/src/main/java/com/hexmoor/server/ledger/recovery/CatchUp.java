@@ -263,6 +263,7 @@ public final class CatchUp {
             reportMismatch(peer);
         } else if (admission == Inbox.Admission.ADDED) {
             problem = null;
+            branchCheck.onInputExtended();
         }
         return admission == Inbox.Admission.ADDED;
     }

@@ -40,6 +40,9 @@ public final class OutcomeConflicts {
     private @Nullable OutcomeConflictException conflict;
     private boolean hasRecurred;
 
+    /** The {@link NodeRuntime#getBranchCount} at the last conflict of a replica that followed the log. */
+    private int followedBranchCount = -1;
+
     private long conflictNanos;
     private long nextPollNanos;
 
@@ -54,7 +57,9 @@ public final class OutcomeConflicts {
         return conflict;
     }
 
-    public void onConflict(OutcomeConflictException found) {
+    /** For followsLog, see {@link BranchCheck#followsLog}. */
+    public void onConflict(OutcomeConflictException found, boolean followsLog) {
+        followedBranchCount = followsLog ? runtime.getBranchCount() : followedBranchCount;
         hasRecurred = conflict != null;
         conflict = found;
 
@@ -137,9 +142,9 @@ public final class OutcomeConflicts {
                 .forEach(node -> votes.addVote(node, nowNanos));
     }
 
-    /** A first conflict may come from an error in this replica's memory, so only a reloaded state votes. */
+    /** A first conflict may come from an error in this replica's memory, so only a reloaded state votes. A copy of an abandoned log conflicts with correct ones, so it must not. */
     private void sendVotes() {
-        if (hasRecurred) {
+        if (hasRecurred && followedBranchCount == runtime.getBranchCount()) {
             Map<Boolean, List<Integer>> nodes = hasExcludedOutcomeByNode.keySet().stream()
                     .collect(Collectors.partitioningBy(hasExcludedOutcomeByNode::get));
             OutcomeConflict message = OutcomeConflict.newBuilder()
