@@ -25,3 +25,6 @@ A model that read the change agreed that the check was wrong for this seed. It l
 - The excuse covers any cause and lasts for the whole period. It could require the outvoted cause, and end at the copy's first snapshot.
 - A stale copy that the sequencers answer with `STATUS_TRUNCATED` is never contradicted, so it replaces its files without the operator. `ReplicaHost` does not check `isContradicted` before a rebuild either.
 - By reading, `sendVotes` has no check of the branch, so two stale standbys might outvote the only running current replica. The trace has no such vote.
+
+The excuse now requires the outvoted cause, and ends at the copy's first snapshot or rebuild (`SupervisorTest.diskOfAnAbandonedLogExcusesNoOtherCause` and `diskOfAnAbandonedLogExcusesNothingAfterASnapshot`).
+The other two points were [real](stale-standbys-outvoted-the-last-replica.md), so the product had not done right in that seed.

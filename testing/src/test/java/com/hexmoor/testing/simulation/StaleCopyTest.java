@@ -131,14 +131,15 @@ class StaleCopyTest {
     }
 
     @Test
-    void abandonedStandbysThatReachNoSequencerDoNotOutvoteTheLastReplica() {
+    void abandonedStandbysThatCannotReachTheLogDoNotOutvoteTheLastReplica() {
         forkAtAnUndecidedExchange();
         replicas.subList(0, 2).forEach(SimulatedMachine::crash);
         restartMachines(standbys);
-        for (SimulatedMachine sequencer : cluster.context.findMachines(node -> node.role() == Role.SEQUENCER)) {
+        for (SimulatedMachine source :
+                cluster.context.findMachines(node -> node.role() == Role.SEQUENCER || node.role() == Role.RELAY)) {
             for (SimulatedMachine standby : standbys) {
-                network.block(standby.getConfig().index(), sequencer.getConfig().index());
-                network.block(sequencer.getConfig().index(), standby.getConfig().index());
+                network.block(standby.getConfig().index(), source.getConfig().index());
+                network.block(source.getConfig().index(), standby.getConfig().index());
             }
         }
         scheduler.runFor(30 * SECOND);
