@@ -27,3 +27,4 @@ It votes in a conflict only if it was confirmed, or if a confirmed source's inpu
 **What remains.** A stale copy that no sequencer can check can still be outvoted, or replaced by a snapshot. That loses only its abandoned operations.
 
 **Tests.** `StaleCopyTest`: `conflictOfAbandonedStandbysRebuildsNoCopy`, and `abandonedStandbysThatCannotReachTheLogDoNotOutvoteTheLastReplica`, which fails without the rule for votes.
+`MigrationTest.migratedReplicaOfAnotherLogDoesNotFollowThisOne` had expected a contradicted replica to rebuild itself. It now requires that the replica keeps its files and answers nothing, and that the order is unchanged once it is emptied.

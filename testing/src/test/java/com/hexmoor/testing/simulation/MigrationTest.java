@@ -210,9 +210,20 @@ class MigrationTest {
         findReplica(context)
                 .setDisk(findReplica(FormatFixture.open("format-v3").loadCluster())
                         .getDisk());
+        new Supervisor(context).restoreAll();
+        context.getScheduler().runFor(20 * SECOND);
+
+        assertThat(findReplica(context).getStatus().ready()).isFalse();
+        assertThat(findReplica(context).getStatus().problems())
+                .anyMatch(problem -> problem.contains("answers nothing"));
+        assertThat(context.getCluster().getLogEvents())
+                .map(LogEvent::name)
+                .doesNotContain("replica_rebuilding", "snapshot_installed");
+
+        findReplica(context).crash();
+        findReplica(context).setDisk(new SimulatedDisk(context.getRandom().source()));
 
         assertThat(FormatFixture.startAndReadOrder(context)).isEqualTo(fixture.recoverOrder());
-        assertThat(context.getCluster().getLogEvents()).map(LogEvent::name).contains("replica_rebuilding");
     }
 
     @Test
