@@ -85,7 +85,7 @@ public final class RelayNode implements Node {
 
     @Override
     public void onMessage(Link link, ByteReader message) {
-        if (!isRetired) {
+        if (!isRetired && !log.recordMessage(link, message)) {
             assembler.onMessage(link, message);
         }
     }
@@ -207,6 +207,7 @@ public final class RelayNode implements Node {
                     skipToNewest("a batch does not continue the relay's position");
                     return;
                 }
+                log.recordBatch(batch.timeMillis(), nowNanos);
                 server.addBatch(batch, message.getArray(), offset, message.getOffset() - offset, nowNanos);
             }
         }

@@ -44,6 +44,17 @@ public final class Quorum<V> {
         return Integer.bitCount(voters) >= REQUIRED_COUNT;
     }
 
+    /** Returns the bits that two computations have set, of the computationCount whose bit sets start at offset. */
+    public static int findReachedBits(int[] bitSets, int offset, int computationCount) {
+        int seenBits = 0;
+        int reachedBits = 0;
+        for (int index = offset; index < offset + computationCount; index++) {
+            reachedBits |= seenBits & bitSets[index];
+            seenBits |= bitSets[index];
+        }
+        return reachedBits;
+    }
+
     /** Replaces any earlier vote of computation, and returns {@link #findAgreedValue}. */
     public @Nullable V addVote(int computation, V value) {
         removeVote(computation);

@@ -98,6 +98,43 @@ class RelayRoundsTest {
         assertThat(getMeanMicros("EUR")).isLessThan(normalMicros + 1000);
     }
 
+    @Test
+    void slowCopiesInDifferentZonesDelayNoTransfer() {
+        measureLoad();
+        double normalMicros = getMeanMicros("USD+EUR");
+        delayNode("ledger-usd-0");
+        delayNode("ledger-eur-1");
+        measureLoad();
+
+        assertThat(getMeanMicros("USD+EUR")).isLessThan(normalMicros + 8000);
+    }
+
+    @Test
+    void relaysLeaveUnevenSequencerUntilItRecovers() {
+        NodeConfig follower = context.findMachines(node -> node.role() == Role.SEQUENCER).stream()
+                .filter(machine -> !machine.getStatus().leader())
+                .findFirst()
+                .orElseThrow()
+                .getConfig();
+        network.setExtraLatencyNanos(follower.index(), 6 * MILLISECOND);
+        runLoad(4 * SECOND);
+        for (int step = 0; step < 50; step++) {
+            runLoad(100 * MILLISECOND);
+            assertThat(listSequencerZones(follower.zone())).as("step=%d", step).doesNotContain(follower.zone());
+        }
+
+        network.setExtraLatencyNanos(follower.index(), 0);
+        context.getScheduler().runFor(10 * SECOND);
+        assertThat(listSequencerZones(follower.zone())).containsOnly(follower.zone());
+    }
+
+    /** Returns the zone of the sequencer that feeds each relay of zone. */
+    private List<Integer> listSequencerZones(int zone) {
+        return context.findMachines(node -> node.role() == Role.RELAY && node.zone() == zone).stream()
+                .map(relay -> (int) relay.getRunningProcess().sumMetric("hexmoor_relay_sequencer_zone"))
+                .toList();
+    }
+
     /** Adds 20 ms to everything that the node sends. */
     private void delayNode(String nodeId) {
         int source = cluster.getMachine(nodeId).getConfig().index();

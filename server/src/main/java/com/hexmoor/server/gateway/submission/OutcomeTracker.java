@@ -182,7 +182,7 @@ public final class OutcomeTracker {
         }
     }
 
-    /** A zone votes for a commit once each participant has passed on one of its relays. */
+    /** An operation has committed once each participant has passed in two zones. */
     public void onMerged(int zone, long position, int pendingParticipants, long nowNanos) {
         TrackedChunk chunk = findPlacedChunk(position);
         int index = chunk == null ? -1 : chunk.findEntry(position);

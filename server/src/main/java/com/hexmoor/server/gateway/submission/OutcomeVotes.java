@@ -40,20 +40,16 @@ final class OutcomeVotes {
         return result.equals(getOrCreateQuorum(index).addVote(computation, result));
     }
 
-    /** Adds that all participants but pendingParticipants have passed in zone, and returns whether two computations now have a commit. */
+    /**
+     * Adds that all participants but pendingParticipants have passed in zone, and returns whether two computations now have a
+     * commit. They may differ between the participants, so that no ledger's slowest copy delays the entry.
+     */
     boolean addPassed(int index, int zone, int pendingParticipants) {
         passedParticipants[index * ZONE_COUNT + zone] |= ~pendingParticipants;
-        if (!hasCommitted(index, zone)) {
-            return false;
+        if (Quorum.findReachedBits(passedParticipants, index * ZONE_COUNT, ZONE_COUNT) == ALL_PASSED) {
+            return true;
         }
-        if (findQuorum(index) != null) {
-            return addVote(index, zone, Result.COMMITTED);
-        }
-        int voters = 0;
-        for (int voter = 0; voter < ZONE_COUNT; voter++) {
-            voters = hasCommitted(index, voter) ? Quorum.addVoter(voters, voter) : voters;
-        }
-        return Quorum.isReached(voters);
+        return findQuorum(index) != null && hasCommitted(index, zone) && addVote(index, zone, Result.COMMITTED);
     }
 
     void copyEntry(int index, OutcomeVotes target, int targetIndex) {

@@ -267,7 +267,7 @@ public final class Evaluator extends Exchange implements Proposals.Listener {
         if (operations.getPendingParticipants(operation) == 0) {
             decideOperation(operation, Outcome.COMMITTED, operations.getTightestRead(operation));
         } else {
-            if (hasLeaves && !isFromLeaf) {
+            if (!isFromLeaf) {
                 scheduleMerge(operation);
             }
             operations.addPassedReads(operation, added);

@@ -1,5 +1,6 @@
 package com.hexmoor.server.relay.log;
 
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.cluster.SequencerPlacement;
@@ -11,7 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a relay subscribed to a sequencer: its own zone's where that one answers, and otherwise another. */
+/** Keeps a relay subscribed to a sequencer: its own zone's where that one answers, unless another is {@linkplain SequencerProbes faster}. */
 public final class LogSubscription {
     /** The position that asks for the newest batch. */
     public static final long NEWEST = -1;
@@ -19,9 +20,10 @@ public final class LogSubscription {
     private static final long SILENCE_TIMEOUT_NANOS = 400_000_000;
     private static final long CONNECT_TIMEOUT_NANOS = 1_500_000_000;
     private static final long RETRY_INTERVAL_NANOS = 20_000_000;
-    private static final long HOME_PROBE_INTERVAL_NANOS = 2_000_000_000;
+    private static final long LEAVE_INTERVAL_NANOS = 2_000_000_000;
 
     private final NodeRuntime runtime;
+    private final SequencerProbes probes;
     private Layout layout;
     private List<NodeConfig> sequencers;
     private BitSet requiredLedgers = new BitSet();
@@ -36,15 +38,16 @@ public final class LogSubscription {
     private long liveUntilNanos;
     private long lastHeardNanos;
 
-    /** A second subscription, to the home sequencer, that replaces the first if it is not behind. */
-    private @Nullable Link probe;
+    /** A second subscription, to a faster or nearer sequencer, that replaces the first if it is not behind. */
+    private @Nullable Link successor;
 
-    private long probePosition;
-    private long nextProbeNanos;
+    private int successorIndex;
+    private long successorPosition;
     private long nextLeaveNanos;
 
     public LogSubscription(NodeRuntime runtime) {
         this.runtime = runtime;
+        probes = new SequencerProbes(runtime);
         lastHeardNanos = runtime.getNanoTime();
         layout = runtime.getCluster().layout();
         sequencers = SequencerPlacement.rankVoters(layout, runtime.getSelf().zone());
@@ -68,19 +71,29 @@ public final class LogSubscription {
             // The next subscription goes to the same sequencer.
             sequencerIndex -= link == null ? 0 : 1;
             closeLink();
-            closeProbe();
+            closeSuccessor();
         }
+    }
+
+    /** Inspects any message of the relay, and returns whether it belongs to a probe and must be dropped. */
+    public boolean recordMessage(Link from, ByteReader message) {
+        return probes.recordMessage(from, from.equals(link), message);
+    }
+
+    /** Records the arrival of a new batch. */
+    public void recordBatch(long batchTimeMillis, long nowNanos) {
+        probes.recordBatch(batchTimeMillis, nowNanos);
     }
 
     /** Records a message on from, and returns whether its batches are to be used. */
     public boolean onHeard(Link from, long committedPosition, long nowNanos) {
-        if (from.equals(probe) && committedPosition < probePosition) {
-            closeProbe();
-        } else if (from.equals(probe)) {
+        if (from.equals(successor) && committedPosition < successorPosition) {
+            closeSuccessor();
+        } else if (from.equals(successor)) {
             closeLink();
-            link = probe;
-            probe = null;
-            sequencerIndex = 0;
+            link = successor;
+            successor = null;
+            sequencerIndex = successorIndex;
         }
         if (!from.equals(link)) {
             return false;
@@ -94,7 +107,7 @@ public final class LogSubscription {
     /** Moves to the next sequencer, unless the last such move was too recent to have taken effect. */
     public void leaveSlowSequencer(long nowNanos) {
         if (isLive(nowNanos) && nowNanos >= nextLeaveNanos) {
-            nextLeaveNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
+            nextLeaveNanos = nowNanos + LEAVE_INTERVAL_NANOS;
             closeLink();
         }
     }
@@ -102,7 +115,7 @@ public final class LogSubscription {
     /** Ends the subscription; the next one starts with the home sequencer. */
     public void restart() {
         closeLink();
-        closeProbe();
+        closeSuccessor();
         sequencerIndex = -1;
         liveUntilNanos = 0;
         lastHeardNanos = runtime.getNanoTime();
@@ -121,20 +134,23 @@ public final class LogSubscription {
             link = subscribe(sequencerIndex, afterPosition);
             timeoutNanos = nowNanos + CONNECT_TIMEOUT_NANOS;
             retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
-            nextProbeNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
-        } else if (sequencerIndex != 0 && nowNanos >= nextProbeNanos) {
-            closeProbe();
-            probe = subscribe(0, afterPosition);
-            probePosition = afterPosition;
-            nextProbeNanos = nowNanos + HOME_PROBE_INTERVAL_NANOS;
+            probes.reset(nowNanos);
+        }
+        NodeConfig faster =
+                probes.pollFasterSequencer(sequencers, sequencers.get(sequencerIndex), afterPosition, nowNanos);
+        if (faster != null) {
+            closeSuccessor();
+            successorIndex = sequencers.indexOf(faster);
+            successor = subscribe(successorIndex, afterPosition);
+            successorPosition = afterPosition;
         }
         return timeoutNanos;
     }
 
     /** Handles a refusal, and returns whether it came from the current sequencer. */
     public boolean onUnavailable(Link from) {
-        if (from.equals(probe)) {
-            closeProbe();
+        if (from.equals(successor)) {
+            closeSuccessor();
         }
         return from.equals(link);
     }
@@ -151,7 +167,8 @@ public final class LogSubscription {
         if (!ranked.equals(sequencers)) {
             sequencers = ranked;
             sequencerIndex = link == null ? -1 : ranked.indexOf(layout.nodes().get(link.getPeer()));
-            closeProbe();
+            closeSuccessor();
+            probes.reset(runtime.getNanoTime());
             if (sequencerIndex < 0) {
                 closeLink();
             }
@@ -179,13 +196,14 @@ public final class LogSubscription {
         if (link != null) {
             link.close();
             link = null;
+            probes.reset(runtime.getNanoTime());
         }
     }
 
-    private void closeProbe() {
-        if (probe != null) {
-            probe.close();
-            probe = null;
+    private void closeSuccessor() {
+        if (successor != null) {
+            successor.close();
+            successor = null;
         }
     }
 }
