@@ -115,10 +115,17 @@ class SequencerReplacementTest {
         waitUntilChanged();
     }
 
+    /** A follower can commit the last step before the leader, whose group then still has the previous voters. */
     private void waitUntilChanged() {
         cluster.waitUntil(
                 "the change ends",
-                () -> cluster.getLayout().sequencerChange().equals(SequencerChange.NONE) && cluster.hasLeader());
+                () -> cluster.getLayout().sequencerChange().equals(SequencerChange.NONE)
+                        && cluster.hasLeader()
+                        && cluster.getLeader()
+                                .getRunningProcess()
+                                .getCluster()
+                                .layout()
+                                .equals(cluster.getLayout()));
     }
 
     private void changeLayout(UnaryOperator<Layout> change) {
