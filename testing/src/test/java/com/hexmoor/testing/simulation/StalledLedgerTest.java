@@ -110,6 +110,37 @@ class StalledLedgerTest {
     }
 
     @Test
+    void largeBacklogHasOneRequestInFlightToEachSibling() {
+        var requests = recordMessages(node -> node.role().hostsReplicas(), MessageType.FETCH_OUTCOMES);
+        SimulatedNetwork network = cluster.context.getCluster().getNetwork();
+        SimulatedMachine requester = findReplicas(USD).getFirst();
+        int requesterIndex = requester.getConfig().index();
+        findReplicas(USD)
+                .forEach(peer -> network.setRouteDelayNanos(peer.getConfig().index(), requesterIndex, SECOND));
+        findReplicas(EUR).forEach(SimulatedMachine::pause);
+        cluster.submitTransfers(500);
+        scheduler.runFor(550 * MILLISECOND);
+
+        assertThat(requests.stream().filter(request -> request.senderIndex == requesterIndex))
+                .hasSize(2);
+        network.heal();
+        findReplicas(EUR).forEach(SimulatedMachine::resume);
+        cluster.requireFinished(30 * SECOND);
+    }
+
+    @Test
+    void relaysRerouteAroundSlowReplicasInTwoZonesBeforeAnyNodeFetches() {
+        var requests = recordMessages(node -> node.role().hostsReplicas(), MessageType.FETCH_OUTCOMES);
+        submitExchanges(SECOND);
+        findReplicas(USD).get(0).pause();
+        findReplicas(EUR).get(1).pause();
+        submitExchanges(SECOND);
+
+        cluster.requireFinished(50 * MILLISECOND);
+        assertThat(requests).isEmpty();
+    }
+
+    @Test
     void readsOfAStalledAccountDoNotAccumulateOnReplicas() {
         var publications = recordMessages(node -> node.role() == Role.RELAY, MessageType.PUBLICATION);
         stallTransfer();
@@ -198,7 +229,7 @@ class StalledLedgerTest {
         return messages;
     }
 
-    private record RecordedMessage(int nodeIndex, ByteReader body) {}
+    private record RecordedMessage(int nodeIndex, int senderIndex, ByteReader body) {}
 
     private record RecordingNode(Node node, int nodeIndex, MessageType type, List<RecordedMessage> messages)
             implements Node {
@@ -207,6 +238,7 @@ class StalledLedgerTest {
             if (MessageType.peek(message) == type) {
                 messages.add(new RecordedMessage(
                         nodeIndex,
+                        link.getPeer(),
                         new ByteReader()
                                 .wrap(message.getArray(), message.getOffset() + 1, message.getRemaining() - 1)));
             }

@@ -4,11 +4,13 @@ import com.hexmoor.protocol.codec.ByteWriter;
 import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.gateway.admission.RelayViews;
 import com.hexmoor.server.messages.OutcomeRequests;
+import com.hexmoor.server.rpc.Quorum;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.agrona.collections.LongArrayList;
 
 /** Asks replicas, in bulk, for the outcomes that no relay has delivered. */
@@ -24,6 +26,10 @@ final class OutcomeFetcher {
     private final LongArrayList[] positionsByLedger = new LongArrayList[LedgerLists.MAX_LEDGER_COUNT];
 
     private final BitSet requestedLedgers = new BitSet();
+
+    /** The requested ledgers with an operation that an earlier fetch has not finished. */
+    private final BitSet retriedLedgers = new BitSet();
+
     private long fetchedCount;
 
     OutcomeFetcher(NodeRuntime runtime, RelayViews relayViews) {
@@ -37,7 +43,7 @@ final class OutcomeFetcher {
 
     /**
      * Adds chunk's operations that are overdueNanos late; chunks must come in position order. Successive attempts rotate through the
-     * operation's three remembered ledgers, and ask every live copy of one.
+     * operation's three remembered ledgers, and ask the two fastest copies of one at first, and then every live copy.
      */
     void addChunk(TrackedChunk chunk, long overdueNanos) {
         for (int index = 0; index < chunk.getEntryCount(); index++) {
@@ -45,6 +51,9 @@ final class OutcomeFetcher {
                 int ledger = chunk.getLedger(index, chunk.fetchCount % TrackedChunk.MAX_LEDGERS);
                 positionsByLedger[ledger].addLong(chunk.getPosition(index));
                 requestedLedgers.set(ledger);
+                if (chunk.fetchCount > 0) {
+                    retriedLedgers.set(ledger);
+                }
                 fetchedCount++;
             }
         }
@@ -54,13 +63,18 @@ final class OutcomeFetcher {
         for (int ledger = requestedLedgers.nextSetBit(0);
                 ledger >= 0;
                 ledger = requestedLedgers.nextSetBit(ledger + 1)) {
+            List<Integer> liveNodes = relayViews.findLiveNodes(ledger);
+            List<Integer> sources = retriedLedgers.get(ledger)
+                    ? liveNodes
+                    : liveNodes.subList(0, Math.min(Quorum.REQUIRED_COUNT, liveNodes.size()));
             for (ByteWriter request :
                     OutcomeRequests.encodeMessages(ledger, ledger, 0, positionsByLedger[ledger], maxMessageBytes)) {
-                replicas.sendToAll(relayViews.findLiveNodes(ledger), request);
+                replicas.sendToAll(sources, request);
             }
             positionsByLedger[ledger].clear();
         }
         requestedLedgers.clear();
+        retriedLedgers.clear();
     }
 
     private boolean isExplainedByBacklog(TrackedChunk chunk, int index, long overdueNanos) {

@@ -340,26 +340,25 @@ public final class History {
                 });
     }
 
-    /**
-     * Looks up positions in the background, and then adds those that are decided and available to the stream. onDone gets
-     * the positions of the repeats whose originals are only archived, for {@link #resolveArchivedRepeats}.
-     */
-    public void findOutcomes(long[] ascendingPositions, ResultStream into, Consumer<long[]> onDone) {
-        Consumer<List<HistoryFetches.FoundOutcome>> onRead = found -> {
-            HistoryFetches.addOutcomes(found, into);
-            onDone.accept(HistoryFetches.findArchivedRepeats(found, getLocalPosition()));
+    /** Looks up positions in the background, and then adds those that are decided and available to the stream. */
+    public void findOutcomes(long[] ascendingPositions, ResultStream into, Consumer<OutcomeLookup> onDone) {
+        Consumer<HistoryFetches.FoundOutcomes> onRead = found -> {
+            HistoryFetches.addOutcomes(found.outcomes(), into);
+            onDone.accept(new OutcomeLookup(
+                    HistoryFetches.findArchivedRepeats(found.outcomes(), getLocalPosition()), found.blockCount()));
         };
-        scan(
+        scanThrough(
+                Arrays.stream(ascendingPositions).max().orElse(0),
                 selectQueue(Arrays.stream(ascendingPositions).findFirst().orElse(Long.MAX_VALUE), outcomeQueue),
                 scanner -> HistoryFetches.readOutcomes(scanner, ascendingPositions, scanner.getLocalPosition()),
                 onRead,
-                _ -> onDone.accept(new long[0]));
+                _ -> onDone.accept(new OutcomeLookup(new long[0], 0)));
     }
 
     /** Like {@link #findOutcomes}, but reads the originals of repeats from the archive. */
     public void resolveArchivedRepeats(long[] ascendingPositions, ResultStream into, Runnable onDone) {
-        Consumer<List<HistoryFetches.FoundOutcome>> onRead = found -> {
-            HistoryFetches.addOutcomes(found, into);
+        Consumer<HistoryFetches.FoundOutcomes> onRead = found -> {
+            HistoryFetches.addOutcomes(found.outcomes(), into);
             onDone.run();
         };
         scan(

@@ -53,6 +53,8 @@ final class HistoryFetches {
 
     record FoundOutcome(long position, long timeMillis, int outcome, long originalPosition, long originalTimeMillis) {}
 
+    record FoundOutcomes(List<FoundOutcome> outcomes, int blockCount) {}
+
     static void addOutcomes(List<FoundOutcome> outcomes, ResultStream stream) {
         long timeMillis = -1;
         for (FoundOutcome found : outcomes) {
@@ -76,10 +78,12 @@ final class HistoryFetches {
     }
 
     /** Reads no original's record through skippedPosition. */
-    static List<FoundOutcome> readOutcomes(HistoryScanner scanner, long[] ascendingPositions, long skippedPosition) {
+    static FoundOutcomes readOutcomes(HistoryScanner scanner, long[] ascendingPositions, long skippedPosition) {
         var found = new ArrayList<FoundOutcome>();
         HistoryRecord record = scanner.record;
+        int blockCount = 0;
         for (long position : ascendingPositions) {
+            blockCount += scanner.isInCurrentBlock(position) ? 0 : 1;
             if (!scanner.seekPosition(position)) {
                 break;
             }
@@ -96,7 +100,7 @@ final class HistoryFetches {
         found.sort(Comparator.comparingLong(FoundOutcome::originalPosition));
         found.replaceAll(item -> item.outcome == Outcome.REPEAT ? resolveRepeat(scanner, item, skippedPosition) : item);
         found.sort(Comparator.comparingLong(FoundOutcome::position));
-        return found;
+        return new FoundOutcomes(found, blockCount);
     }
 
     /** Returns repeat unchanged if its original is undecided or skipped. */

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.lifecycle;
 
 import com.hexmoor.server.cluster.LedgerLists;
 import com.hexmoor.server.ledger.input.ParallelInputs;
+import com.hexmoor.server.ledger.recovery.LookupBudget;
 import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.runtime.NodeRuntime;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ public final class ReadyList {
     private static final long SWEEP_INTERVAL_NANOS = 50_000_000;
 
     private final ParallelInputs parallelInputs;
+    private final LookupBudget lookupBudget;
     private final List<ReplicaHost> readyHosts = new ArrayList<>();
 
     // These are indexed by ledger, so that a turn touches no object of a replica that is not ready.
@@ -32,6 +34,7 @@ public final class ReadyList {
 
     public ReadyList(NodeRuntime runtime) {
         parallelInputs = new ParallelInputs(runtime);
+        lookupBudget = new LookupBudget(runtime);
     }
 
     /** Makes the next turn run the whole cycle of the replica of ledger. */
@@ -91,7 +94,11 @@ public final class ReadyList {
     private long runHost(ReplicaHost host, RelayConnections relays, long nowNanos, boolean diskLow, boolean diskFull) {
         int ledger = host.ledger;
         if (ledgersWithWork.get(ledger) || !host.isSteady()) {
-            workDeadlinesNanos[ledger] = host.doWork(nowNanos, relays.chooseRelay(ledger, nowNanos), diskLow, diskFull);
+            long deadlineNanos = host.doWork(nowNanos, relays.chooseRelay(ledger, nowNanos), diskLow, diskFull);
+            long lookupNanos = host.findReplica()
+                    .map(replica -> replica.outcomeServer.doWork(lookupBudget, nowNanos))
+                    .orElse(Long.MAX_VALUE);
+            workDeadlinesNanos[ledger] = Math.min(deadlineNanos, lookupNanos);
             inputDeadlinesNanos[ledger] = Long.MAX_VALUE;
         } else {
             inputDeadlinesNanos[ledger] = host.doInputWork(nowNanos, diskFull);

@@ -3,8 +3,8 @@ package com.hexmoor.server.ledger.lifecycle;
 import com.hexmoor.server.ledger.archive.RestoreLoader;
 import com.hexmoor.server.ledger.recovery.MoveAdmission;
 import com.hexmoor.server.ledger.recovery.OutcomeConflicts;
-import com.hexmoor.server.ledger.recovery.OutcomeRepair;
 import com.hexmoor.server.ledger.snapshot.SnapshotClient;
+import com.hexmoor.server.messages.RepairTimeouts;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.OutcomeConflictException;
 import java.util.List;
@@ -68,7 +68,7 @@ record ReplicaProblems(
             problems.add(
                     "%s has %d undecided operations, more than fit its heap, and takes no checkpoint until those on disk are decided; the oldest is at position %d"
                             .formatted(code, replica.engine.getUndecidedCount(), replica.getDecidedPosition() + 1));
-        } else if (oldest != null && nowNanos > oldest.repairNanos + OutcomeRepair.DELAY_NANOS) {
+        } else if (oldest != null && nowNanos > oldest.repairNanos + RepairTimeouts.WIDEN_NANOS) {
             List<String> ledgers = IntStream.range(0, oldest.getParticipantCount())
                     .map(oldest::getParticipant)
                     .filter(participant -> participant != host.ledger)

@@ -1,14 +1,18 @@
 package com.hexmoor.server.ledger.recovery;
 
 import com.hexmoor.protocol.codec.ByteReader;
+import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.server.cluster.NodeConfig;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.messages.OutcomeRequests;
+import com.hexmoor.server.messages.RepairTimeouts;
 import com.hexmoor.server.rpc.ReplicaClient;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.runtime.PeerLinks;
 import com.hexmoor.server.scheduling.Decision;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
 import org.agrona.collections.LongArrayList;
 
@@ -18,8 +22,8 @@ import org.agrona.collections.LongArrayList;
  * a new oldest operation starts from the first.
  */
 public final class OutcomeRepair {
-    /** How long an operation from a relay's feed waits for the relay before siblings, and then participants, are asked. */
-    public static final long DELAY_NANOS = 300_000_000;
+    /** How long an operation from a relay's feed waits for the relay. */
+    public static final long DELAY_NANOS = RepairTimeouts.SIBLING_FETCH_NANOS;
 
     private enum Stage {
         AWAITING_RELAY,
@@ -66,10 +70,14 @@ public final class OutcomeRepair {
     private final LedgerEngine engine;
     private final ReplicaClient replicas;
     private final FetchedVerdicts verdicts;
+    private final RepairSources sources = new RepairSources();
 
     private Stage stage = Stage.AWAITING_RELAY;
     private long oldestPosition;
     private long oldestSinceNanos;
+    /** When the first round for the oldest operation was sent. */
+    private long firstRoundNanos;
+
     private boolean repairedOldest;
     private long intervalNanos;
     private long nextRoundNanos;
@@ -148,6 +156,7 @@ public final class OutcomeRepair {
     public void onOutcomes(int node, ByteReader message, long nowNanos) {
         long sendNanos = message.readVarint();
         long latencyNanos = nowNanos - sendNanos;
+        sources.onReply(node, sendNanos);
         long decidedBefore = engine.getDecidedPosition();
         long undecidedBefore = engine.getUndecidedCount();
         verdicts.applyReply(node, message);
@@ -191,10 +200,12 @@ public final class OutcomeRepair {
 
     private void startRound(long nowNanos) {
         boolean isOutage = oldestSinceNanos + RECENT_NANOS < nowNanos && engine.getResidentCount() > OLDEST_COUNT;
+        firstRoundNanos = stage == Stage.AWAITING_RELAY ? nowNanos : firstRoundNanos;
+        boolean awaitsSiblings = nowNanos < siblingPreferenceEndNanos
+                || (nowNanos - firstRoundNanos < RepairTimeouts.WIDEN_NANOS && sources.hasRoundInFlight(nowNanos));
         stage = switch (stage) {
             case AWAITING_RELAY -> Stage.ASKING_SIBLINGS;
-            case ASKING_SIBLINGS ->
-                nowNanos < siblingPreferenceEndNanos ? stage : isOutage ? Stage.ROTATING : Stage.ASKING_PARTICIPANTS;
+            case ASKING_SIBLINGS -> awaitsSiblings ? stage : isOutage ? Stage.ROTATING : Stage.ASKING_PARTICIPANTS;
             case ASKING_PARTICIPANTS, ROTATING -> isOutage ? Stage.ROTATING : Stage.ASKING_PARTICIPANTS;
         };
         intervalNanos = Math.max(getMinInterval(), Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS));
@@ -240,7 +251,8 @@ public final class OutcomeRepair {
                     && (decision.position + roundCount) % ROTATION_ROUNDS != 0) {
                 continue;
             }
-            boolean asksParticipants = stage != Stage.ASKING_SIBLINGS && decision.repairNanos + DELAY_NANOS <= nowNanos;
+            boolean asksParticipants =
+                    stage != Stage.ASKING_SIBLINGS && decision.repairNanos + RepairTimeouts.WIDEN_NANOS <= nowNanos;
             int askedParticipants = asksParticipants ? selectParticipants(decision) : 0;
             for (int index = 0; index < decision.getParticipantCount(); index++) {
                 int participant = decision.getParticipant(index);
@@ -270,16 +282,30 @@ public final class OutcomeRepair {
         return (roundCount + ledger) % ALL_PARTICIPANTS_ROUNDS == 0;
     }
 
-    /** Sends FETCH_OUTCOMES for the ascending positions to every copy of targetLedger whose link is not congested. */
+    /** Sends FETCH_OUTCOMES for the ascending positions to copies of targetLedger. A small backlog is cheap, so it asks them all. */
     private void sendRequests(int targetLedger, LongArrayList positions, long nowNanos) {
-        var sources = new ArrayList<>(
+        var copies = new ArrayList<>(
                 stage == Stage.ASKING_SIBLINGS
                         ? replicas.listReplicas(targetLedger)
                         : replicas.listComputations(targetLedger));
         if (targetLedger != ledger && runtime.getSelf().ledgers().contains(targetLedger)) {
-            sources.add(runtime.getSelf().index());
+            copies.add(runtime.getSelf().index());
         }
-        OutcomeRequests.encodeMessages(targetLedger, ledger, nowNanos, positions, runtime.getMaxMessageBytes())
-                .forEach(request -> replicas.sendToAll(sources, request));
+        List<ByteWriter> requests =
+                OutcomeRequests.encodeMessages(targetLedger, ledger, nowNanos, positions, runtime.getMaxMessageBytes());
+        if (engine.getResidentCount() <= OLDEST_COUNT) {
+            requests.forEach(request -> replicas.sendToAll(copies, request));
+            return;
+        }
+        boolean asksAll = stage != Stage.AWAITING_RELAY && nowNanos - firstRoundNanos >= RepairTimeouts.WIDEN_NANOS;
+        sources.sendRound(
+                asksAll
+                        ? copies
+                        : copies.stream()
+                                .filter(peer -> !NodeConfig.isShadow(peer))
+                                .toList(),
+                asksAll,
+                nowNanos,
+                peer -> requests.stream().allMatch(request -> replicas.trySend(peer, request)));
     }
 }

@@ -6,6 +6,7 @@ import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.ledger.engine.LedgerEngine;
 import com.hexmoor.server.ledger.history.History;
+import com.hexmoor.server.ledger.history.HistoryRecord;
 import com.hexmoor.server.messages.MessageType;
 import com.hexmoor.server.messages.OutcomeRequests;
 import com.hexmoor.server.messages.ResultStream;
@@ -15,6 +16,7 @@ import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.scheduling.Decision;
 import com.hexmoor.server.schema.FetchOutcomes;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.agrona.collections.LongArrayList;
 
 /** Answers FETCH_OUTCOMES with each operation's outcome, or else with this replica's reads. */
@@ -22,8 +24,10 @@ public final class OutcomeServer {
     /** The most that one outcome takes in a reply, with its batch time and its original. */
     private static final int MAX_OUTCOME_BYTES = 64;
 
-    /** Applies to local and to archived lookups separately, so that a hung archive blocks no local one. */
+    /** Applies to the gateways' local lookups and to archived ones separately, so that a hung archive blocks no local one. */
     private static final int MAX_LOOKUP_COUNT = 64;
+
+    private static final int MAX_PIECE_POSITIONS = 1024;
 
     /** Counted separately, so that a slow archive delays no local lookup. A later round repeats what exceeds it. */
     private static final int MAX_ARCHIVED_REPEAT_COUNT = 1024;
@@ -34,7 +38,9 @@ public final class OutcomeServer {
     private final History history;
     private final long maxQueuedBytes;
     private final ByteWriter ownReads = new ByteWriter();
-    private int lookupCount;
+    private final HistoryRecord record = new HistoryRecord();
+    private final RepairLookups repairLookups;
+    private int gatewayLookupCount;
     private int archivedLookupCount;
     private int archivedRepeatCount;
 
@@ -44,6 +50,8 @@ public final class OutcomeServer {
         this.engine = engine;
         this.history = history;
         maxQueuedBytes = getMaxQueuedBytes(runtime);
+        int maxReplyPositions = OutcomeRequests.getSplitBytes(runtime.getMaxMessageBytes()) / MAX_OUTCOME_BYTES;
+        repairLookups = new RepairLookups(runtime, Math.min(MAX_PIECE_POSITIONS, maxReplyPositions), maxQueuedBytes);
     }
 
     /** Returns the backlog of a link above which requests and replies are dropped; a later round repeats them. */
@@ -51,8 +59,13 @@ public final class OutcomeServer {
         return Math.clamp(runtime.getMemoryBytes() / 256, 256 << 10, 4 << 20);
     }
 
+    /** Continues the lookups for other copies, and returns a deadline. */
+    public long doWork(LookupBudget budget, long nowNanos) {
+        return repairLookups.doWork(budget, nowNanos);
+    }
+
     public void onFetchOutcomes(Link link, ByteReader message) {
-        if (lookupCount >= MAX_LOOKUP_COUNT || link.getQueuedBytes() > maxQueuedBytes) {
+        if (link.getQueuedBytes() > maxQueuedBytes) {
             return;
         }
         FetchOutcomes request = SchemaMessages.parseBody(FetchOutcomes.parser(), message);
@@ -71,7 +84,9 @@ public final class OutcomeServer {
             } else if (engine.isUndecided(position)) {
                 storedPositions.addLong(position);
             } else if (position <= engine.getCursor().position()
-                    && !(position <= localPosition && reply.tryAddRetainedOutcome(position))) {
+                    && !(position <= localPosition
+                            ? reply.tryAddRetainedOutcome(position)
+                            : reply.tryAddRecentOutcome(position))) {
                 (position <= localPosition ? archivedPositions : decidedPositions).addLong(position);
             }
         }
@@ -81,12 +96,20 @@ public final class OutcomeServer {
             new PendingReply(link, reply.replyLedger, reply.sendNanos)
                     .sendOutcomes(archivedPositions.toLongArray(), 0, () -> archivedLookupCount--);
         }
+        reply.sendResults();
         if (decidedPositions.isEmpty()) {
-            reply.sendResults();
             return;
         }
-        lookupCount++;
-        reply.sendOutcomes(decidedPositions.toLongArray(), 0, () -> lookupCount--);
+        if (!reply.isForGateway) {
+            repairLookups.addLookup(
+                    new RepairLookups.Requester(link, reply.replyLedger),
+                    reply.sendNanos,
+                    decidedPositions.toLongArray(),
+                    reply::sendPiece);
+        } else if (gatewayLookupCount < MAX_LOOKUP_COUNT) {
+            gatewayLookupCount++;
+            reply.sendOutcomes(decidedPositions.toLongArray(), 0, () -> gatewayLookupCount--);
+        }
     }
 
     private final class PendingReply {
@@ -95,12 +118,17 @@ public final class OutcomeServer {
         private final Link link;
         private final long replyLedger;
         private final long sendNanos;
+        private final boolean isForGateway;
+
+        /** The last batch time in results, or -1. */
+        private long batchTimeMillis = -1;
 
         PendingReply(Link link, long replyLedger, long sendNanos) {
             this.link = link;
             this.replyLedger = replyLedger;
             this.sendNanos = sendNanos;
             splitBytes = OutcomeRequests.getSplitBytes(link.getMaxMessageBytes());
+            isForGateway = runtime.getCluster().getPeer(link.getPeer()).role() == Role.GATEWAY;
         }
 
         void addOwnReads(Decision decision) {
@@ -111,11 +139,39 @@ public final class OutcomeServer {
             }
         }
 
+        /** Returns false if the outcome needs a lookup in the background, as that of a repeat's original does. */
+        boolean tryAddRecentOutcome(long position) {
+            boolean isDone = history.isInMemory(position)
+                    && history.visitRecentRecords(position - 1, position, record, this::tryAddRecord);
+            if (results.getByteCount() >= splitBytes) {
+                sendResults();
+            }
+            return isDone;
+        }
+
+        private boolean tryAddRecord(HistoryRecord found) {
+            if (found.outcome != Outcome.UNDECIDED && found.outcome != Outcome.REPEAT) {
+                if (found.timeMillis != batchTimeMillis) {
+                    batchTimeMillis = found.timeMillis;
+                    results.addBatchTime(batchTimeMillis);
+                }
+                results.addOutcome(found.position, found.outcome, found.originalPosition, found.originalTimeMillis);
+            }
+            return found.outcome != Outcome.REPEAT;
+        }
+
+        void sendPiece(long[] positions, IntConsumer onDone) {
+            history.findOutcomes(positions, results, lookup -> {
+                sendResults();
+                onDone.accept(lookup.blockCount());
+            });
+        }
+
         void sendOutcomes(long[] positions, int startIndex, Runnable onDone) {
             int endIndex = Math.min(positions.length, startIndex + splitBytes / MAX_OUTCOME_BYTES);
-            history.findOutcomes(Arrays.copyOfRange(positions, startIndex, endIndex), results, archivedRepeats -> {
+            history.findOutcomes(Arrays.copyOfRange(positions, startIndex, endIndex), results, lookup -> {
                 sendResults();
-                sendArchivedRepeats(archivedRepeats);
+                sendArchivedRepeats(lookup.archivedRepeats());
                 if (endIndex < positions.length && link.isOpen() && link.getQueuedBytes() <= maxQueuedBytes) {
                     sendOutcomes(positions, endIndex, onDone);
                 } else {
@@ -127,7 +183,7 @@ public final class OutcomeServer {
         /** A replica needs only to know that an operation is a repeat, but a gateway needs the original's outcome. */
         private void sendArchivedRepeats(long[] positions) {
             int count = Math.min(positions.length, MAX_ARCHIVED_REPEAT_COUNT - archivedRepeatCount);
-            if (count == 0 || !isForGateway()) {
+            if (count == 0 || !isForGateway) {
                 return;
             }
             archivedRepeatCount += count;
@@ -141,7 +197,7 @@ public final class OutcomeServer {
         /** A gateway also needs the batch time, which is not retained. */
         boolean tryAddRetainedOutcome(long position) {
             int outcome = history.getRetainedOutcomes().findOutcome((int) replyLedger, position);
-            if (outcome == Outcome.UNDECIDED || isForGateway()) {
+            if (outcome == Outcome.UNDECIDED || isForGateway) {
                 return false;
             }
             results.addOutcome(position, outcome, 0, 0);
@@ -151,16 +207,12 @@ public final class OutcomeServer {
             return true;
         }
 
-        private boolean isForGateway() {
-            return runtime.getCluster().findNodes(Role.GATEWAY).stream()
-                    .anyMatch(node -> node.index() == link.getPeer());
-        }
-
         void sendResults() {
             if (!results.isEmpty()) {
                 var message = MessageType.OUTCOMES.startMessage().writeVarint(replyLedger);
                 results.drainTo(message.writeVarint(sendNanos));
                 link.send(message);
+                batchTimeMillis = -1;
             }
         }
     }

@@ -9,6 +9,7 @@ import com.hexmoor.server.messages.FeedProtocol;
 import com.hexmoor.server.messages.HeapAllowance;
 import com.hexmoor.server.messages.HoldStatus;
 import com.hexmoor.server.messages.IdStatus;
+import com.hexmoor.server.messages.RepairTimeouts;
 import com.hexmoor.server.messages.ReplicaReport;
 import com.hexmoor.server.relay.log.BatchWindow;
 import com.hexmoor.server.relay.peers.ReplicaPeer;
@@ -29,11 +30,8 @@ public final class LedgerMonitor {
     /** How much further behind than the second-fastest copy another may be, and still keep up. */
     private static final long LAG_TOLERANCE_NANOS = 100_000_000;
 
-    /** How much further behind than the fastest copy this zone's replica may be before the other copies publish. */
-    private static final long HOME_LAG_TOLERANCE_NANOS = 500_000_000;
-
-    /** A replica that is this much further behind than the second limits no allowance, because it is catching up or has stopped. */
-    private static final long MAX_ALLOWANCE_LAG_NANOS = 1_000_000_000;
+    /** A replica that is this much further behind than the second is catching up or has stopped, so its holds do not count. */
+    private static final long MAX_HOLD_LAG_NANOS = 1_000_000_000;
 
     private static final long PUBLISHER_LINGER_NANOS = 1_000_000_000;
     private static final long MAX_READER_LAG_NANOS = 1_000_000_000;
@@ -166,9 +164,11 @@ public final class LedgerMonitor {
     /** Returns this zone's replica if it keeps up and suffices, or else the two fastest copies and all that keep up with them. */
     private List<ReplicaPeer> choosePublishers(boolean isRootIsolated) {
         for (ReplicaPeer replica : live) {
+            // A verdict of other copies needs two of them, so the fastest alone is no reason to turn to them.
+            long quorumLagNanos = live.get(Math.min(Quorum.REQUIRED_COUNT, live.size()) - 1).lagNanos;
             if (!isRootIsolated
                     && isHome(replica)
-                    && replica.lagNanos <= live.getFirst().lagNanos + HOME_LAG_TOLERANCE_NANOS) {
+                    && replica.lagNanos <= quorumLagNanos + RepairTimeouts.REROUTE_LAG_NANOS) {
                 return List.of(replica);
             }
         }
@@ -211,7 +211,7 @@ public final class LedgerMonitor {
         }
         ReplicaReport fastest = live.isEmpty() ? null : live.getFirst().report;
         long majorityLagNanos = live.isEmpty() ? 0 : Math.max(live.getFirst().lagNanos, secondLagNanos);
-        ReplicaPeer allowanceSource = findAllowanceSource(majorityLagNanos + MAX_ALLOWANCE_LAG_NANOS);
+        ReplicaPeer allowanceSource = findAllowanceSource(majorityLagNanos + LAG_TOLERANCE_NANOS);
         boolean isAllowanceSaturated =
                 allowanceSource != null && allowanceSource.report != null && allowanceSource.report.saturated();
         return new ClusterHealth.Ledger(
@@ -220,8 +220,8 @@ public final class LedgerMonitor {
                 isAllowanceSaturated || saturatedCount >= 2 || (fastest != null && fastest.saturated()),
                 fastest == null ? List.of() : fastest.saturatedAccounts(),
                 liveNodes,
-                describeLoad(majorityLagNanos + MAX_ALLOWANCE_LAG_NANOS),
-                allowanceSource == null ? HeapAllowance.UNKNOWN : computeAllowance(allowanceSource, majorityLagNanos));
+                describeLoad(majorityLagNanos + MAX_HOLD_LAG_NANOS),
+                allowanceSource == null ? HeapAllowance.UNKNOWN : allowanceSource.allowance);
     }
 
     /** Returns the fastest standby that serves on another machine than the only serving voter, if another zone is down. */
@@ -243,21 +243,15 @@ public final class LedgerMonitor {
                 .orElse(null);
     }
 
-    /** Returns the replica or standby with the smallest allowance of those with at most maxLagNanos, so that waiting work fits on each. */
+    /**
+     * Returns the replica or standby with the smallest allowance of those with at most maxLagNanos, so that waiting work fits on each.
+     * A slower copy limits no admission: it catches up from its siblings, or evicts.
+     */
     private @Nullable ReplicaPeer findAllowanceSource(long maxLagNanos) {
         return live.stream()
                 .filter(replica -> replica.lagNanos <= maxLagNanos)
                 .min(Comparator.comparingLong(replica -> replica.allowance.byteCount()))
                 .orElse(null);
-    }
-
-    /** Gateways charge operations until the allowance's position passes them, so that position must not be a slow replica's. */
-    private HeapAllowance computeAllowance(ReplicaPeer source, long majorityLagNanos) {
-        HeapAllowance current =
-                Objects.requireNonNull(findAllowanceSource(majorityLagNanos + LAG_TOLERANCE_NANOS)).allowance;
-        return current.isKnown()
-                ? new HeapAllowance(current.position(), source.allowance.byteCount(), current.hasUndecided())
-                : current;
     }
 
     /** A report describes its own position, so the holds of a copy with over maxLagNanos are not the ledger's. */

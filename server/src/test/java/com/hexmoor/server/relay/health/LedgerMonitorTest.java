@@ -56,10 +56,10 @@ class LedgerMonitorTest {
                         nowNanos);
             }
             // Four batches span 150 ms, which is more than the tolerated lag.
-            assertThat(monitor.update(window, false, nowNanos, (_, _) -> {})
-                            .allowance()
-                            .position())
-                    .isGreaterThan(position - 4);
+            HeapAllowance allowance =
+                    monitor.update(window, false, nowNanos, (_, _) -> {}).allowance();
+            assertThat(allowance.position()).isGreaterThan(position - 4);
+            assertThat(allowance.byteCount()).isEqualTo(position <= 4 ? 1000 : 2000);
         }
     }
 }
