@@ -54,6 +54,27 @@ One probe decided each comparison. With three equal fake gateways whose probes t
 in two minutes, and each move resends its calls. Where probes usually take over 40% of the threshold, a candidate must now win four
 comparisons in a row, unless the present gateway is silent. That leaves at most two moves. It has not run on real machines.
 
+## Differences below a tick
+
+On 120 two-core machines, about a quarter had 25-59% stolen time. At 200,000/s the worst gateway's sequencing stage took 17-29 ms at
+p50 against 8-15 ms, and its reply stage up to 25 ms at p99 against 5 ms. One such gateway in twelve carries 8% of the transfers,
+so it sets the p99. The threshold of 50 ms, counted in ticks of 25 ms, never saw it.
+
+`LatencySampler` now repeats a busy connection's regular probes on one random other gateway, timed in nanoseconds. The client moves
+if the mean gain over 32 to 128 pairs is 3 ms, a fifth of its latency, and three standard errors. The alternatives were rejected by reasoning.
+
+| Choice | Alternative, and why not |
+|---|---|
+| Means, each sample clamped to the threshold | Medians: stolen time delays a minority of probes |
+| A ratio of 1.25 | 1.5: one measured slow gateway had 16.8 ms against 11.8 |
+| A comparison for each 400 KB sent, with a backoff to 20-40 s | A timer alone: 500 connections at 400 transfers/s would make hundreds of handshakes a second |
+| Resend, only with at most 4,096 unanswered calls and no retry round | Drain first: every call of one round trip would wait for another. The limit also excludes moves at saturation, where any idle gateway seems faster. |
+| No return to the first gateway, until a backlog lasts 5 s or the traffic is light | Return when it is equal: an idle slow machine adds only 1-2 ms, so the client would oscillate |
+| The delay after a move grows fourfold, up to 10 minutes | A fixed delay: a client whose own load slows any gateway would move for ever |
+
+`LatencySamplerTest` uses six fake gateways whose probes take 10 ms on average. A client leaves one that adds a random 6 ms within 15 s, and
+makes no move among equal ones in two minutes.
+
 ## Cost
 
 More results have `duplicate` set although the caller submitted once. Commands print such counts, so they use a threshold of 1 s.

@@ -15,7 +15,8 @@ import java.time.Duration;
  * @param monotonicReads whether reads use the highest position seen instead of asking the sequencer. They then work
  *     without a sequencer and never go backwards, but may miss another client's latest writes.
  * @param slowGatewayThreshold how long a round trip to the sequencer through a gateway may take before the client looks
- *     for one that is faster by as much; at least 50 ms applies
+ *     for one that is faster by as much; at least 50 ms applies. A busy client also moves for a persistent gain of 6%
+ *     of it.
  */
 public record ClientOptions(
         Duration timeout,

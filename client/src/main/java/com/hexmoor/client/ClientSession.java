@@ -29,6 +29,9 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
 
     private static final long MIN_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Above this many unanswered calls, a move costs more than a gain of a few milliseconds is worth. */
+    private static final int MAX_CHEAP_RESEND_COUNT = 4096;
+
     private static final Refusal DEFERRED = new Refusal(
             ResultCode.GATEWAY_UNAVAILABLE, "the deadline passed before the gateway resumed the connection");
     private static final Refusal BACKLOGGED =
@@ -71,7 +74,7 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
         this.clock = clock;
         retryRefusals = options.retryRefusals();
         connectSchedule = new RetrySchedule(clock.getAsLong(), options.timeout().toNanos());
-        connector = new GatewayConnector(transport, token, options, firstGateway, windowBytes, clock.getAsLong(), this);
+        connector = new GatewayConnector(transport, token, options, firstGateway, windowBytes, clock, this);
         queue = new SendQueue(connector);
     }
 
@@ -212,6 +215,11 @@ final class ClientSession implements GatewayConnector.Handler, ResultFrame.Handl
     @Override
     public boolean canResendCalls() {
         return calls.getRequests().stream().allMatch(PendingRequest::isIdempotent);
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return !rounds.isIdle() || calls.hasMoreUnansweredThan(MAX_CHEAP_RESEND_COUNT);
     }
 
     @Override

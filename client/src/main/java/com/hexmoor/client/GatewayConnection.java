@@ -12,6 +12,7 @@ import com.hexmoor.protocol.frame.Request;
 import com.hexmoor.protocol.frame.RequestFrame;
 import com.hexmoor.protocol.frame.Welcome;
 import com.hexmoor.protocol.model.ResultCode;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a gateway, from its handshake on, and the probes that measure it. */
@@ -35,6 +36,7 @@ final class GatewayConnection implements GatewayTransport.Listener {
     final SendWindow window;
     private final GatewayTransport.Connection transport;
     private final Owner owner;
+    private final LongSupplier clock;
     private @Nullable Welcome welcome;
     private boolean isClosed;
     private boolean hasPartialFrame;
@@ -43,8 +45,12 @@ final class GatewayConnection implements GatewayTransport.Listener {
     private long repliedProbeId = PROBE_ID_BASE;
     private long successfulProbeId = PROBE_ID_BASE;
     private int probeTicks;
+    private long probeStartNanos;
+    private long probeEndNanos;
 
-    GatewayConnection(GatewayTransport gateways, int gateway, Hello hello, int windowBytes, Owner owner) {
+    GatewayConnection(
+            GatewayTransport gateways, int gateway, Hello hello, int windowBytes, LongSupplier clock, Owner owner) {
+        this.clock = clock;
         this.gateway = gateway;
         this.owner = owner;
         window = new SendWindow(windowBytes);
@@ -76,6 +82,11 @@ final class GatewayConnection implements GatewayTransport.Listener {
     /** Returns how long the latest probe took, or has taken so far together with the failed ones before it. */
     int getProbeTicks() {
         return probeTicks;
+    }
+
+    /** Returns how long the latest probe took, or its age if it has not succeeded. */
+    long getProbeNanos() {
+        return (hasLatestProbeSucceeded() ? probeEndNanos : clock.getAsLong()) - probeStartNanos;
     }
 
     boolean isProbeInFlight() {
@@ -110,6 +121,7 @@ final class GatewayConnection implements GatewayTransport.Listener {
     /** Reads the sequencer's position, which crosses the gateway's links on both sides and depends on no ledger. Returns the probe's id. */
     long sendProbe() {
         probeTicks = hasLatestProbeSucceeded() ? 0 : probeTicks;
+        probeStartNanos = clock.getAsLong();
         var frame = new ByteWriter(16);
         new RequestFrame(++sentProbeId, PROBE_TIMEOUT_MILLIS, new Request.ReadPosition()).encode(frame);
         transport.send(frame);
@@ -174,6 +186,7 @@ final class GatewayConnection implements GatewayTransport.Listener {
             return false;
         }
         repliedProbeId = Math.max(repliedProbeId, id);
+        probeEndNanos = id == sentProbeId ? clock.getAsLong() : probeEndNanos;
         // Any other refusal is about the principal, and would be the same on every gateway.
         boolean hasFailed = ReplyFrame.decode(reply).reply() instanceof Reply.Failure failure
                 && (failure.code() == ErrorCode.TIMEOUT

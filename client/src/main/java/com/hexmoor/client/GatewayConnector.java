@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatewayConnector implements GatewayConnection.Owner {
     static final int TICK_MILLIS = 25;
+    static final int TICKS_PER_SECOND = 1000 / TICK_MILLIS;
 
     static final int PING_TICKS = 100 / TICK_MILLIS;
     private static final int RECONNECT_TICKS = 100 / TICK_MILLIS;
@@ -37,6 +39,7 @@ final class GatewayConnector implements GatewayConnection.Owner {
     private final Hello hello;
     private final GatewaySelector selector;
     private final Handler handler;
+    private final LongSupplier clock;
     private final int failoverTicks;
     private final int windowBytes;
     private final List<GatewayConnection> handshakes = new ArrayList<>();
@@ -90,6 +93,9 @@ final class GatewayConnector implements GatewayConnection.Owner {
         /** Returns whether every unanswered call may be sent again. */
         boolean canResendCalls();
 
+        /** Returns whether operations await a retry, or so many are unanswered that resending them would delay others. */
+        boolean isBacklogged();
+
         /** Returns whether a query in flight has already been abandoned on another connection. */
         boolean hasRestartedQuery();
 
@@ -105,15 +111,21 @@ final class GatewayConnector implements GatewayConnection.Owner {
             ClientOptions options,
             int firstGateway,
             int windowBytes,
-            long seed,
+            LongSupplier clock,
             Handler handler) {
+        this.clock = clock;
         this.windowBytes = windowBytes;
         this.transport = transport;
         hello = new Hello(Hello.VERSION, token, options.retryRefusals(), true);
         this.handler = handler;
         nextGateway = Math.floorMod(firstGateway, getGatewayCount());
         selector = new GatewaySelector(
-                this::getGatewayCount, this::openConnection, nextGateway, options.slowGatewayThreshold(), seed);
+                this::getGatewayCount,
+                this::openConnection,
+                this::isMoveCheap,
+                nextGateway,
+                options.slowGatewayThreshold(),
+                clock.getAsLong());
         long timeoutMillis =
                 options.failoverTimeout().toMillis() * (getGatewayCount() == 1 ? SOLE_GATEWAY_TIMEOUT_FACTOR : 1);
         failoverTicks = (int) Math.min(Integer.MAX_VALUE, Math.max(2 * PING_TICKS, timeoutMillis / TICK_MILLIS));
@@ -140,7 +152,7 @@ final class GatewayConnector implements GatewayConnection.Owner {
 
     /** Returns whether a second connection is open, which only {@link #onTick} closes. */
     boolean needsTicks() {
-        return draining != null || selector.isComparing();
+        return draining != null || selector.hasCandidates();
     }
 
     Refusal getLatestFailure() {
@@ -224,7 +236,7 @@ final class GatewayConnector implements GatewayConnection.Owner {
     void close() {
         closeHandshakes();
         closeDraining();
-        selector.cancelComparisons();
+        selector.closeCandidates();
         if (current != null) {
             current.close();
             current = null;
@@ -286,7 +298,11 @@ final class GatewayConnector implements GatewayConnection.Owner {
     }
 
     private GatewayConnection openConnection(int gateway) {
-        return new GatewayConnection(transport, gateway, hello, windowBytes, this);
+        return new GatewayConnection(transport, gateway, hello, windowBytes, clock, this);
+    }
+
+    private boolean isMoveCheap() {
+        return draining == null && !handler.isBacklogged();
     }
 
     /** Returns whether a partly received frame may be the reply to a query that has been restarted. */
@@ -338,7 +354,7 @@ final class GatewayConnector implements GatewayConnection.Owner {
         latestFailure = new Refusal(code, prefix + reason);
         ticksUntilNextAttempt = 0;
         if (!handshakes.remove(attempt)) {
-            selector.cancelComparisons();
+            selector.closeCandidates();
             current = null;
             concurrentHandshakeCount = prefersNearest ? Math.min(MAX_CONCURRENT_HANDSHAKES, getGatewayCount() - 1) : 0;
             handler.onDisconnected();

@@ -1,9 +1,12 @@
 package com.hexmoor.client;
 
+import static com.hexmoor.client.GatewayConnector.TICKS_PER_SECOND;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * keeps clients spread as they started. See journal/gateway-selection.md.
  */
 final class GatewaySelector {
-    private static final int TICKS_PER_SECOND = 1000 / GatewayConnector.TICK_MILLIS;
-
     /** From about 400 transfers a second on, frequent probes add at most 5% to a connection's calls. */
     private static final int BUSY_BYTES_PER_TICK = 400;
 
@@ -42,6 +43,8 @@ final class GatewaySelector {
 
     private final IntSupplier gatewayCount;
     private final IntFunction<GatewayConnection> connect;
+    private final BooleanSupplier isMoveCheap;
+    private final LatencySampler sampler;
     private final int thresholdTicks;
     private final SplittableRandom random;
     private final List<GatewayComparison> comparisons = new ArrayList<>();
@@ -49,12 +52,15 @@ final class GatewaySelector {
     private int lastCandidate;
     private int remainingCandidateCount;
     private boolean isReturning;
+    private boolean hasLeftHomeForLatency;
     private long tick;
     private long sentBytes;
     private long probeTick;
     private long probeSentBytes;
     private double meanProbeTicks;
     private boolean isBusy;
+    private long busyTick = -MAX_DELAY_TICKS;
+    private long cheapMoveTick;
     private long fastTick;
     private long comparisonTick;
     private long nextComparisonTick;
@@ -67,6 +73,7 @@ final class GatewaySelector {
     GatewaySelector(
             IntSupplier gatewayCount,
             IntFunction<GatewayConnection> connect,
+            BooleanSupplier isMoveCheap,
             int homeGateway,
             Duration threshold,
             long seed) {
@@ -75,6 +82,8 @@ final class GatewaySelector {
         this.homeGateway = homeGateway;
         thresholdTicks = (int) Math.max(2, Math.min(1 << 24, threshold.toMillis() / GatewayConnector.TICK_MILLIS));
         random = new SplittableRandom(seed);
+        this.isMoveCheap = isMoveCheap;
+        sampler = new LatencySampler(gatewayCount, connect, thresholdTicks, ~seed);
     }
 
     void addSentBytes(int byteCount) {
@@ -83,6 +92,7 @@ final class GatewaySelector {
 
     /** Starts to watch a new current connection, on which resend sends the unanswered calls. */
     void watchConnection(Runnable resend) {
+        sampler.cancelComparison();
         fastTick = tick;
         probeTick = tick;
         scheduleReturn();
@@ -100,6 +110,7 @@ final class GatewaySelector {
 
     /** Prevents a return to gateway, whose defect a probe may not show. */
     void avoidGateway(int gateway) {
+        sampler.excludeGateway(gateway);
         homeGateway = gateway == homeGateway ? (gateway + 1) % gatewayCount.getAsInt() : homeGateway;
     }
 
@@ -107,11 +118,20 @@ final class GatewaySelector {
         comparisons.forEach(GatewayComparison::startIfReady);
     }
 
-    boolean isComparing() {
+    boolean hasCandidates() {
+        return isComparing() || sampler.isComparing();
+    }
+
+    void closeCandidates() {
+        cancelComparisons();
+        sampler.cancelComparison();
+    }
+
+    private boolean isComparing() {
         return !comparisons.isEmpty();
     }
 
-    void cancelComparisons() {
+    private void cancelComparisons() {
         comparisons.forEach(comparison -> comparison.candidate.close());
         comparisons.clear();
     }
@@ -120,14 +140,20 @@ final class GatewaySelector {
     @Nullable
     GatewayConnection onTick(GatewayConnection current) {
         tick++;
+        sampler.onTick();
         if (isComparing()) {
             return advanceComparisons(current);
         }
         if (gatewayCount.getAsInt() == 1) {
             return null;
         }
+        boolean hasRetryDebt = sentBytes < debtRepaidAtBytes && tick < debtExpiryTick;
+        GatewayConnection faster = advanceSampler(current, hasRetryDebt);
+        if (faster != null) {
+            return faster;
+        }
         probeIfDue(current);
-        if (tick < nextComparisonTick || (sentBytes < debtRepaidAtBytes && tick < debtExpiryTick)) {
+        if (tick < nextComparisonTick || hasRetryDebt) {
             return null;
         }
         if (isSlow(current)) {
@@ -140,6 +166,31 @@ final class GatewaySelector {
             returnDelayTicks = MIN_RETURN_TICKS;
         }
         return null;
+    }
+
+    private @Nullable GatewayConnection advanceSampler(GatewayConnection current, boolean hasRetryDebt) {
+        hasLeftHomeForLatency &= current.gateway != homeGateway;
+        busyTick = isBusy ? tick : busyTick;
+        if (tick - busyTick > TICKS_PER_SECOND + thresholdTicks) {
+            sampler.cancelComparison();
+            return null;
+        }
+        if (hasRetryDebt || !isMoveCheap.getAsBoolean()) {
+            // A short backlog only postpones the verdict, because a slow gateway causes such backlogs.
+            if (tick - cheapMoveTick > TICKS_PER_SECOND) {
+                sampler.cancelComparison();
+            }
+            return null;
+        }
+        cheapMoveTick = tick;
+        if (hasLeftHomeForLatency) {
+            // A slow gateway seems fast while it is idle, so the client returns only when it needs the capacity.
+            returnTick = Math.max(returnTick, tick + MIN_RETURN_TICKS);
+        }
+        GatewayConnection faster = sampler.takeFasterCandidate();
+        hasLeftHomeForLatency |= faster != null;
+        sampler.startIfDue(current, sentBytes);
+        return faster;
     }
 
     private void probeIfDue(GatewayConnection current) {
@@ -159,7 +210,7 @@ final class GatewaySelector {
             // Clamped, so that one pause does not delay the next move.
             meanProbeTicks +=
                     (Math.min(current.getProbeTicks(), 2 * thresholdTicks) - meanProbeTicks) / PROBE_HISTORY_COUNT;
-            current.sendProbe();
+            sampler.sendProbes(current);
         }
     }
 
@@ -179,6 +230,7 @@ final class GatewaySelector {
 
     private void startComparisons(GatewayConnection current, boolean returnsHome) {
         int count = gatewayCount.getAsInt();
+        sampler.finishPair(current);
         isReturning = returnsHome;
         comparisonTick = tick;
         remainingCandidateCount = returnsHome ? 1 : Math.min(MAX_CANDIDATES, count - 1);

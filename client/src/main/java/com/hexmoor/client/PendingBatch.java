@@ -73,6 +73,10 @@ final class PendingBatch extends PendingCall {
         return remainingCount == 0;
     }
 
+    int getRemainingCount() {
+        return remainingCount;
+    }
+
     boolean hasUnsent() {
         return remainingCount > inFlightCount;
     }

@@ -49,6 +49,16 @@ final class PendingCalls {
         return !batches.isEmpty();
     }
 
+    /** Counts operations and requests. */
+    boolean hasMoreUnansweredThan(int limit) {
+        return batches.size() > limit
+                || requests.size()
+                                + batches.values().stream()
+                                        .mapToLong(PendingBatch::getRemainingCount)
+                                        .sum()
+                        > limit;
+    }
+
     boolean hasBalanceReads() {
         return balanceReadCount > 0;
     }

@@ -143,8 +143,14 @@ final class FakeGateways implements GatewayTransport {
 
         /** Commits the operation at a position equal to its id. */
         void sendCommit(long id) {
+            sendCommits(id, id);
+        }
+
+        void sendCommits(long firstId, long lastId) {
             var results = new ResultFrame();
-            results.addOutcome(numbersById.get(id), Outcome.COMMITTED, id, 0);
+            for (long id = firstId; id <= lastId; id++) {
+                results.addOutcome(numbersById.get(id), Outcome.COMMITTED, id, 0);
+            }
             sendFrame(out -> out.writeBytes(results.getFrame()));
         }
 
