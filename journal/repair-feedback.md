@@ -12,6 +12,25 @@ that had fallen behind kept the `history-outcomes` threads of the ledger nodes a
 | Gateways fetched at 250 ms and replicas at 300 ms, but a relay rerouted at 500 ms. | It reroutes at 150 ms behind the second-fastest copy. `RepairTimeouts` states the order. |
 | A copy up to 1 s behind set the ledger's heap allowance and saturation. | Only those within 100 ms of the second replica do. A slower one evicts if it must. |
 
+## Measurements
+
+One 32-core machine that other work overloaded, with 20 ledgers, one ledger node in each zone and two standby nodes. A node was throttled with SIGSTOP and SIGCONT. Each figure is one unverified run.
+
+At 22598a6b and 307,000/s, half of the closed loop, a ledger node that ran for 20 ms of each 100 ms made the others spend 2.1 s in `history-outcomes` within 15 s, and raised their CPU time by 9 to 27%. **Nothing was refused**, so the collapse did not repeat here.
+
+The builds before and after the change then ran at the same time, at 100,000/s and a load average of 160 to 210. Neither refused anything or spent a measurable time in lookups, and the latencies are mostly that machine's noise.
+
+| Case | Before: p50, p99 in ms | After |
+|---|---|---|
+| No fault | 49, 3,189 | 37, 1,875 |
+| A ledger node with 8% of the time | 121, 3,097 | 36, 2,343 |
+| A standby node with 8% | 32, 1,549 | 24, 1,391 |
+| A ledger node with 20% | 35, 1,170 | 25, 111 |
+| The closed loop, transfers/s | 173,000 | 185,000 |
+
+An earlier run of the new build, at 307,000/s while that machine gave a closed loop of only 191,000/s, refused 7% without a fault and 35% with the throttled node.
+In the simulator, a replica with 500 undecided transfers and slow siblings sent 2 requests in its first 550 ms, instead of 18. The changes were not measured separately.
+
 **Rejected without a run.** A budget of elapsed time would count a slow disk as work, and the simulator could not test it. Replacing a lookup that has started would never reach
 the end of a backlog whose oldest operations wait for a lost ledger.
 
