@@ -335,8 +335,14 @@ public final class SimulatedDisk implements Disk {
                 case PARTIAL -> (fileHash & 1) == 0 || ((fileHash & 2) == 0 && (fileOffset >>> 10 & 1) == 0);
             };
             return isCached
+                    && !file.isEvicted
                     && !getOpenFile().hasUnreadableSector(fileOffset, length)
                     && file.read(fileOffset, target, 0, length) == length;
+        }
+
+        @Override
+        public void evict(long fileOffset, long length) {
+            getOpenFile().isEvicted = true;
         }
 
         @Override

@@ -52,6 +52,9 @@ final class SimulatedFile {
     private final List<Change> unsyncedChanges = new ArrayList<>();
     private final BitSet unreadableSectors = new BitSet();
 
+    /** Whether a read without waiting fails for good, because the node has evicted pages of this file. */
+    boolean isEvicted;
+
     void makeSectorUnreadable(int fileOffset) {
         unreadableSectors.set(fileOffset / SECTOR_BYTES);
     }

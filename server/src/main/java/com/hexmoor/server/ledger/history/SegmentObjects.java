@@ -21,6 +21,9 @@ import java.util.stream.Stream;
 
 /** Converts a replica's sealed segments to tree entries, and compares them with entries. Methods block; any thread may call them. */
 public final class SegmentObjects {
+    /** The newest archived segments stay in the page cache, because a retry whose original is there needs no cold check. */
+    static final int CACHED_ARCHIVED_COUNT = 8;
+
     private final SegmentStore store;
     private final int ledger;
     private final long restoredPosition;
@@ -134,13 +137,10 @@ public final class SegmentObjects {
         SegmentPrefix prefix = archived;
         while (prefix.segmentCount() < Math.min(getSealedCount(), archived.segmentCount() + maxCount)) {
             TreeEntry entry = objects.getTree().findEntry(EntryKind.SEGMENT, prefix.segmentCount());
-            Predicate<DiskFile> evictPages = file -> {
-                file.evict(0, file.getSize());
-                return true;
-            };
-            if (entry == null || !readCommitted(entry, evictPages)) {
+            if (entry == null || !readCommitted(entry, _ -> true)) {
                 break;
             }
+            evictPages(prefix.segmentCount() - CACHED_ARCHIVED_COUNT);
             prefix = store.readSegment(prefix.segmentCount(), prefix::addSegment);
             prefixes.add(prefix);
         }
@@ -172,6 +172,15 @@ public final class SegmentObjects {
                 (ref, file) -> Sha256.compute(file).equals(ref.hash()),
                 reader,
                 () -> store.damagedNumbers.add(entry.ordinal()));
+    }
+
+    private void evictPages(long number) {
+        String name = HistoryFormat.getFileName(number, HistoryFormat.SEGMENT_SUFFIX);
+        try (SharedFile shared = isLocal(number) ? store.directory.openIfPresent(name) : null) {
+            if (shared != null) {
+                shared.file.evict(0, shared.file.getSize());
+            }
+        }
     }
 
     private boolean isLocal(long number) {

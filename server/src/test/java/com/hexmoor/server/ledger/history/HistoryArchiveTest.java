@@ -11,6 +11,7 @@ import com.hexmoor.server.objects.tree.EntryKind;
 import com.hexmoor.server.runtime.DiskFile;
 import com.hexmoor.server.simulation.LogEvent;
 import com.hexmoor.server.simulation.SimulatedDisk;
+import com.hexmoor.server.simulation.SimulatedDisk.PageCache;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +51,36 @@ class HistoryArchiveTest {
                     .isBetween(11_000, 16_384);
             assertThat(replicas.countRecords(replica, 1)).isEqualTo(LAST_POSITION);
         }
+    }
+
+    @Test
+    void onlyTheNewestArchivedSegmentsStayInThePageCache() {
+        var replicas = new ArchivingReplicas(1, Map.of());
+        replicas.machines.getFirst().getDisk().setPageCache(PageCache.FULL);
+        fill(replicas);
+        History history = replicas.histories[0];
+        assertThat(history.getArchivedPosition()).isEqualTo(FULL_SEGMENTS_POSITION);
+        var record = new HistoryRecord();
+
+        for (int number = 0; number < SEGMENT_COUNT; number++) {
+            int position = number * RECORDS_PER_SEGMENT + 1;
+            history.store.readSegment(number, Segment::readFooter);
+            assertThat(history.tryReadCached(position, record))
+                    .isEqualTo(number >= SEGMENT_COUNT - SegmentObjects.CACHED_ARCHIVED_COUNT);
+        }
+    }
+
+    @Test
+    void deletedSegmentIsNotReadWithoutWaiting() {
+        var replicas = new ArchivingReplicas(1, KEEP_NOTHING);
+        replicas.machines.getFirst().getDisk().setPageCache(PageCache.FULL);
+        fill(replicas);
+        History history = replicas.histories[0];
+        assertThat(replicas.countRecords(0, 1)).isEqualTo(LAST_POSITION);
+
+        assertThat(history.getLocalPosition()).isPositive();
+        assertThat(history.tryReadCached(history.getLocalPosition(), new HistoryRecord()))
+                .isFalse();
     }
 
     @Test
