@@ -252,7 +252,8 @@ public final class RelayRecorder implements ResultStream.Handler {
             if (!records.isEmpty()) {
                 int count = (int) (end.position() - cursor.position());
                 var chunk = new Batch.Chunk(SESSION, end.position(), count, records.getArray(), 0, records.getLength());
-                new Batch(cursor, end, 0, List.of(chunk)).encode(scratch);
+                long timeMillis = cluster.getScheduler().getNowNanos() / Scheduler.MILLISECOND;
+                new Batch(cursor, end, timeMillis, List.of(chunk)).encode(scratch);
             }
             subscribers.forEach(link -> link.send(scratch));
             records.clear();
