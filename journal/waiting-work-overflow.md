@@ -1,6 +1,6 @@
 # Waiting work that overflows to disk
 
-**Step 1 is built. The other steps are a plan.**
+**Eviction, [fewer predictions](strict-probes-deleted.md) and [checkpoints](checkpoints-with-evicted-operations.md) are built. Archiving past an undecided record is not.**
 
 ## Problem
 
@@ -8,7 +8,7 @@ An operation that waits for a lost ledger keeps its heap, and a replica whose he
 [predicts](waiting-work-admission.md) what will wait: probes, two predictors, heap allowances and debit reservations. A prediction cannot see
 what is admitted but not executed, nor what a crash forgets, so every mistake in it halted a healthy ledger, and every precaution refused funded transfers.
 
-The invariant is: **waiting work never stops a healthy ledger's input, checkpoints, backup or deletion.** Step 1 gives the first of the four.
+The invariant is: **waiting work never stops a healthy ledger's input, checkpoints, backup or deletion.** The first two hold, within the limits below.
 
 ## Options
 
@@ -69,23 +69,22 @@ return: 39.5% in the first 10 s, a gap of 3.3 s, and 30.4% in the 10 s from the 
 
 ### Limits
 
-- Each time that the graph fills, the input pauses for 1 s or 200 ms. The files are read and written on the node thread, and the time for a budget of gigabytes is not measured.
-- Positions and late outcomes stay in the heap, so the input still stops at the budget divided by 20 bytes: 400,000 operations with the smallest.
-- An operation that waits for the archive, for its id check, prevents the eviction.
+- Each time that the graph fills, the input pauses for 200 ms to 1 s. The files are read and written on the node thread, and the time for a budget of gigabytes is not measured.
+- Positions and late outcomes stay in the heap, so the input still stops at the budget divided by 28 bytes: 300,000 operations with the smallest.
+- An operation that waits for the archive, for its id check, prevents the eviction. So does a resolution whose hold is undecided on that replica.
 - A pass rewrites every batch, even one without a change.
 
 ## Plan
 
-2. **Delete the strict probes**, with their deferrals, `RELEASE_DEBITS` and the second predictor, and the early sync. A wrong clearance now costs disk, not a halt. That ends the false refusals of
-   `LostLedgerBacklogTest`. The tests of `DebitReservationTest` assert a refusal, and need replacements that assert progress. During a rolling upgrade, old replicas cannot evict, so gateways must stay strict until cluster version 5.
-   *Keep* the plain probe and the allowances as back pressure: without them, nearly empty accounts would turn most traffic into waiting work, since each waiting debit stalls further ones.
-   Draw small limits in the simulator's `LEDGER_LOST` scenario too; a replica evicts only one limit's worth each 200 ms, so with a limit of 5 a burst can outlast the timeout.
-3. **Checkpoints while operations are evicted** (`EvictionTest.checkpointsContinueWhileTransfersAreEvicted`). Do this before step 2 is released, since that makes evictions more common. It is a change of format.
-   Take the checkpoint at the start of a pass, when every batch has absolute values, and link the batches' files. The account file can be rebuilt from them. The state hash already converges. `UndecidedHash`,
-   `Verdicts`, `StoredGraphCheck` and the commit terms of `StateHashes` must go through the batches; each term is already absolute, so none need become linear.
-4. **Archive and delete past an undecided record** (`UndecidedHistoryTest`). It is independent of eviction, which reads no history, and one waiting transfer triggers it, so it matters most in practice. Nothing is designed
-   beyond this: segments are sealed as a prefix with every outcome, a restart reads the records of its checkpoint's undecided operations, and the restorable position also needs the lost ledger's last records, which only the log has.
-   It would also end the [full disk that outlasts the stall](full-disk-outlasts-a-lost-ledger.md).
-5. Move the files' I/O off the node thread, and the positions to disk.
+1. **Archive and delete past an undecided record** (`UndecidedHistoryTest`). One waiting transfer triggers it, so it matters most in practice. No code exists. By reading, each option changes most readers of the history:
 
-Sums past 2^63 (`WideBoundsTest`) have a cause of their own: `Bounds` needs 128 bits.
+   | Option | What it needs |
+   |---|---|
+   | Seal with holes, and archive the late outcomes as objects of their own | Replicas must seal equal bytes, so a record in the log must name the holes. Digests, summaries, statements, events, tails, id partitions, `verify` and `restore` must merge the late outcomes. |
+   | Upload the decided segments that follow an undecided one, and keep only the undecided ones on disk | Their bytes are already equal on all replicas. `SegmentStore`'s sealed, archived and deleted prefixes become sets, as do the digests, the tree's check for dropped segments, the announcement of deletions and a snapshot's base. One waiting operation in each segment defeats it; probes make that rare once a ledger is saturated, but not before. |
+
+   The second is smaller. With either, the restorable position still needs the lost ledger's last records, which only the log has.
+2. Move the files' I/O off the node thread, and the positions to disk. Reservations and probes can go only after that.
+3. Evict operations that wait for their id check or their hold.
+
+Sums past 2^63 (`WideBoundsTest`) have a cause of their own. A queue and a checkpoint store committed sums modulo 2^64, so a rescan cannot tell +1 from 1 - 2^64. Both need wider sums.

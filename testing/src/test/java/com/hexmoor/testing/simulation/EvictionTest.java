@@ -8,6 +8,7 @@ import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.Topology;
+import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,6 +167,24 @@ class EvictionTest {
         assertThat(countEvents("replica_rebuilding")).containsOnly(0);
     }
 
+    /** The replica's background tasks are slow, so its certification is incomplete when it evicts. */
+    @Test
+    void evictionAbandonsTheCheckpointInProgress() {
+        SimulatedMachine replica = cluster.replicas.getFirst();
+        replica.setTaskDelayNanos(Scheduler.SECOND);
+        var waitingCalls = new ArrayList<>(submitOperations(List.of(createExchange("EUR", FIRST_CUSTOMER))));
+        cluster.waitUntil(
+                "a checkpoint starts",
+                () -> !listFiles(replica, "checkpoint.tmp").isEmpty());
+        waitingCalls.addAll(submitOperations(createDependentTransfers()));
+        requireEviction();
+        replica.setTaskDelayNanos(Scheduler.MILLISECOND);
+        requireNewCheckpoint();
+        cluster.restartMachine(replica, _ -> {});
+        requireRecovery(waitingCalls);
+        assertThat(countEvents("replica_rebuilding")).containsOnly(0);
+    }
+
     private List<Integer> countEvents(String name) {
         return cluster.replicas.stream()
                 .map(replica -> cluster.findEvents(replica, name).size())
@@ -174,9 +193,14 @@ class EvictionTest {
 
     private List<SimulatedClient.Call> submitChain() {
         var transfers = new ArrayList<>(List.of(createExchange("EUR", FIRST_CUSTOMER)));
-        LongStream.range(FIRST_CUSTOMER, FIRST_CUSTOMER + CHAIN_LENGTH)
-                .forEach(payer -> transfers.add(Transfer.of(TransferId.of(nextId++), "USD", payer, payer + 1, 1)));
+        transfers.addAll(createDependentTransfers());
         return new ArrayList<>(submitOperations(transfers));
+    }
+
+    private List<LedgerOperation> createDependentTransfers() {
+        return LongStream.range(FIRST_CUSTOMER, FIRST_CUSTOMER + CHAIN_LENGTH)
+                .<LedgerOperation>mapToObj(payer -> Transfer.of(TransferId.of(nextId++), "USD", payer, payer + 1, 1))
+                .toList();
     }
 
     private LedgerOperation createExchange(String sourceLedger, long usdPayee) {

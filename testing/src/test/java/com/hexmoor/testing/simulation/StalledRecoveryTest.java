@@ -3,6 +3,7 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Recoveries that have all the data and nodes that they need. Each known issue follows its control. */
@@ -87,6 +89,40 @@ class StalledRecoveryTest {
         cluster.commitTransfers("USD", 100);
         assertThat(cluster.findEvents(replica, "replica_rebuilding")).isEmpty();
         cluster.auditCluster();
+    }
+
+    @Test
+    void catchUpStopsBeforeTheDiskIsFull() {
+        cluster = new DamageCluster(Map.of(
+                "replica_disk_reserve_bytes",
+                String.valueOf(DISK_RESERVE_BYTES),
+                "history_segment_bytes",
+                "1048576",
+                "log_segment_bytes",
+                "1048576",
+                "log_lagging_bytes",
+                "100000000",
+                "snapshot_min_lag_bytes",
+                "100000000"));
+        SimulatedMachine replica = cluster.replicas.getFirst();
+        replica.crash();
+        replica.getDisk().setCapacityBytes(replica.getDisk().getUsedBytes() + DISK_RESERVE_BYTES / 2);
+        Workload workload = cluster.started.workload;
+        for (int round = 0; round < 60; round++) {
+            workload.submitOperations(
+                    workload.getAdmin(),
+                    Stream.<LedgerOperation>generate(() -> workload.getGenerator()
+                                    .createPairTransfer(List.of("USD"), AccountUniverse.FUNDED_ACCOUNTS)
+                                    .withData("d".repeat(1000)))
+                            .limit(100)
+                            .toList());
+            cluster.started.requireFinished(10 * SECOND);
+        }
+        int openCount = cluster.findEvents(replica, "replica_opened").size();
+        replica.start(NodeFactory::createNode);
+        cluster.runFor(10);
+        assertThat(cluster.findEvents(replica, "replica_opened")).hasSize(openCount + 1);
+        assertThat(replica.getDisk().getFreeBytes()).isBetween(1L, DISK_RESERVE_BYTES / 4L);
     }
 
     private void assertEmptiedReplicasRebuild(boolean restartsSequencers) {

@@ -51,6 +51,7 @@ public final class InputRunner {
     private final SliceIdSearch idSearch;
     private final BalanceReader balances;
     private final Evictor evictor;
+    private final DiskSpaceCheck diskSpace;
     private final HistoryPrefetcher prefetcher;
     /** What a byte of history counts in a turn. It is larger for quieter ledgers, so that all advance at one rate. */
     private final double historyByteCost;
@@ -87,6 +88,7 @@ public final class InputRunner {
             long repairDelayNanos,
             String evictionDirectory) {
         evictor = new Evictor(runtime, ledger, engine, memory, evictionDirectory);
+        diskSpace = new DiskSpaceCheck(runtime, history);
         this.engine = engine;
         this.inbox = inbox;
         this.history = history;
@@ -240,6 +242,7 @@ public final class InputRunner {
     private boolean isBlocked() {
         return idIndex.isBacklogged()
                 || history.getUnwrittenBytes() > memory.getMaxUnwrittenBytes()
+                || diskSpace.checkFull()
                 || isAboveCap()
                 || memory.checkAccountLimit(engine.getAccountCount());
     }
@@ -300,6 +303,7 @@ public final class InputRunner {
 
     private int executeItem(long nowNanos, boolean mayUseWorkers) {
         Inbox.Item item = inbox.remove();
+        diskSpace.addInput(isReplayingOwnHistory ? 0 : item.getByteCount());
         switch (item) {
             case Inbox.SliceItem slice -> {
                 return executeSlices(slice, nowNanos, mayUseWorkers);
@@ -338,7 +342,7 @@ public final class InputRunner {
                 && !engine.crossesBoundary(next.end())
                 && !awaitsIdSearch(nowNanos)
                 && initialBytes - inbox.getPayloadBytes() + next.getByteCount() <= maxJoinedBytes) {
-            inbox.remove();
+            diskSpace.addInput(inbox.remove().getByteCount());
             slices.add(takeSliceInput(next, nowNanos));
         }
         engine.executeSlices(slices, mayUseWorkers);

@@ -66,7 +66,7 @@ record ReplicaProblems(
                     + replica.maintenance.getDamagedSegmentCount() + " damaged segments");
         } else if (replica.engine.hasEvicted()) {
             problems.add(
-                    "%s has %d undecided operations, more than fit its heap, and takes no checkpoint until those on disk are decided; the oldest is at position %d"
+                    "%s has %d undecided operations, more than fit its heap, and keeps some on disk; the oldest is at position %d"
                             .formatted(code, replica.engine.getUndecidedCount(), replica.getDecidedPosition() + 1));
         } else if (oldest != null && nowNanos > oldest.repairNanos + RepairTimeouts.WIDEN_NANOS) {
             List<String> ledgers = IntStream.range(0, oldest.getParticipantCount())

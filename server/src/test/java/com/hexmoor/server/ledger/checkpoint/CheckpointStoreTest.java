@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.hexmoor.protocol.codec.AccountRecord;
+import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
 import com.hexmoor.server.runtime.CorruptDataException;
@@ -193,6 +194,35 @@ class CheckpointStoreTest {
         fixture.writeCheckpoint(fixture.store.needsFullCheckpoint(), 0);
         assertThat(fixture.store.openSnapshotFiles()).hasSize(1);
         fixture.reloadAndCheck();
+    }
+
+    @Test
+    void abandonedIncrementIsFollowedByAFullCheckpoint() {
+        var fixture = new Fixture(4);
+        fixture.writeCheckpoint(true, 100);
+        fixture.store.startCheckpoint(false).abandon();
+        fixture.harness.runFor(Scheduler.SECOND);
+        assertThat(fixture.harness.getDisk().listPaths()).hasSize(1);
+        assertThat(fixture.store.needsFullCheckpoint()).isTrue();
+        fixture.writeCheckpoint(true, 3);
+        assertThat(fixture.store.needsFullCheckpoint()).isFalse();
+        fixture.reloadAndCheck();
+    }
+
+    @Test
+    void loadsOnlyTheEvictedBatchesOfTheNewestFile() {
+        var fixture = new Fixture(4);
+        for (byte index = 0; index < 2; index++) {
+            CheckpointStore.Writer writer = fixture.store.startCheckpoint(index == 0);
+            writer.addEvictedBatch(new ByteReader(new byte[] {index}));
+            writer.commit(new byte[0], () -> {});
+            fixture.harness.runFor(Scheduler.SECOND);
+        }
+        var store = new CheckpointStore(fixture.harness.getRuntime(), DIRECTORY);
+        store.load(_ -> {});
+        var batches = new ArrayList<Integer>();
+        store.visitEvictedBatches(batch -> batches.add(batch.readByte()));
+        assertThat(batches).containsExactly(1);
     }
 
     @Test
