@@ -31,6 +31,10 @@ A rescan needs two calls, and a window that waits for nothing ended before the s
 `EvictionTest` restarts from such a checkpoint, copies it as a snapshot, and evicts during a checkpoint. `HoldExecutionTest` restarts at random times, and compares the verdicts' hash with an engine that never evicts.
 `LEDGER_LOST` now draws small limits and power losses: 300 seeds passed with 2,204 evictions, before the rescan's fix. After it, 120 seeds with random faults and `max_undecided_operations=6` passed.
 
+`bin/scenario stalled-ledger --rate 4000 --accounts 50000 --ledger-nodes 1 --gateways 1 --duration 40 --set heap_mebibytes=256 --set max_undecided_operations=300 --set checkpoint_interval_millis=3000` ran once, at a load of
+about 140 on 32 cores. About 3,950 operations waited on one replica, which misses the scenario's 8,000. The other transfers had 11% of their rate in the first second and 99 to 129% afterwards, with a longest gap of 262 ms.
+They had 101% in the 10 s from the return. The live heap grew by 0.7%, and the cluster verified. The run did not count checkpoints.
+
 ## Limits
 
 - No checkpoint starts while a resolution waits for an evicted hold, or while every pass finds a change, as when the lost ledger has just returned.
