@@ -77,7 +77,13 @@ class UncertifiedIdStateTest {
                 .flatMap(machine -> listDigestNames(machine).stream())
                 .toList();
 
+        // Only the archive has the first history segments, so without it the catch-up cannot overtake the snapshot.
+        cluster.context.getCluster().getArchive().setFailureProbability(1);
         cluster.restartWithEmptyDisk(rebuilt);
+        cluster.waitUntil(
+                "it installs a snapshot",
+                () -> !cluster.findEvents(rebuilt, "snapshot_installed").isEmpty());
+        cluster.context.getCluster().getArchive().setFailureProbability(0);
         cluster.waitUntilReady(rebuilt);
         submitTransfers(Fault.DIGEST, 1000, 1010);
         cluster.runFor(10);
