@@ -37,7 +37,7 @@ final class ZoneLayout {
     private static final int LEDGER_HOSTS_PER_DEDICATED_RELAY = 3;
 
     /** Three zones of these pass more transfers than the busiest ledger's thread allows. */
-    private static final int MAX_GATEWAY_HOSTS = 4;
+    private static final int MAX_GATEWAY_HOSTS = 3;
 
     /** The load of a host with several ledgers, relative to the busiest ledger's. It leaves room for another distribution. */
     private static final double SHARED_HOST_RELATIVE_LOAD = 0.25;

@@ -131,7 +131,7 @@ class InitCommandTest {
         runInit(listHosts(hostCount, coreCount), 40).assertSucceeded();
 
         ClusterConfig cluster = readCluster();
-        assertThat(cluster.findNodes(Role.GATEWAY)).hasSize(12);
+        assertThat(cluster.findNodes(Role.GATEWAY)).hasSize(9);
         assertThat(cluster.findNodes(Role.RELAY)).hasSizeBetween(9, 12);
         assertThat(cluster.findNodes(Role.LEDGER).stream().map(NodeConfig::host).distinct())
                 .hasSize(27);

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /**
- * Names the nodes of this sequencer's site, and the other sequencers, that answer late: for lack of CPU, through packet loss,
+ * Names the working nodes of this sequencer's site, and the other sequencers, that answer late: for lack of CPU, through packet loss,
  * or on a slow link. A node's delay is its mean round trip above what its distance explains.
  */
 public final class SlowNodeMonitor {
@@ -63,6 +63,7 @@ public final class SlowNodeMonitor {
         probes.keySet().removeIf(runtime.getCluster().layout()::isRemoved);
         for (NodeConfig node : runtime.getCluster().findActiveNodes()) {
             if (node.index() != runtime.getSelf().index()
+                    && node.role() != Role.SPARE
                     && (isInOwnSite(node.index()) || node.role() == Role.SEQUENCER)) {
                 getProbe(node.index()).sendRequest(nowNanos);
             }
