@@ -34,7 +34,7 @@ final class ZoneLayout {
 
     private static final int MIN_HOSTS_FOR_DEDICATED_ROOT = 8;
     private static final int MIN_HOSTS_FOR_DEDICATED_SECOND_SEQUENCER = 12;
-    private static final int LEDGER_HOSTS_PER_DEDICATED_RELAY = 3;
+    private static final int LEDGER_HOSTS_PER_DEDICATED_RELAY = 2;
 
     /** Three zones of these pass more transfers than the busiest ledger's thread allows. */
     private static final int MAX_GATEWAY_HOSTS = 3;
@@ -230,7 +230,9 @@ final class ZoneLayout {
             case RELAY ->
                 Math.max(
                         1 + RelayTree.recommendLeafCount(countNodes(LEDGER)),
-                        Math.min(MAX_HOSTS_WITH_OWN_RELAY, countLargeHosts(LEDGER) / LEDGER_HOSTS_PER_DEDICATED_RELAY));
+                        Math.min(
+                                MAX_HOSTS_WITH_OWN_RELAY,
+                                (countLargeHosts(LEDGER) - 1) / LEDGER_HOSTS_PER_DEDICATED_RELAY));
             case GATEWAY -> Integer.MAX_VALUE;
             case SPARE -> 0;
             case LEDGER -> ledgerCount;

@@ -132,7 +132,7 @@ class InitCommandTest {
 
         ClusterConfig cluster = readCluster();
         assertThat(cluster.findNodes(Role.GATEWAY)).hasSize(9);
-        assertThat(cluster.findNodes(Role.RELAY)).hasSizeBetween(9, 12);
+        assertThat(cluster.findNodes(Role.RELAY)).hasSize(12);
         assertThat(cluster.findNodes(Role.LEDGER).stream().map(NodeConfig::host).distinct())
                 .hasSize(27);
         assertThat(cluster.findNodes(Role.SPARE)).extracting(NodeConfig::zone).contains(0, 1, 2);

@@ -68,7 +68,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The production runtime of one node: real time, sockets, files and threads. */
 final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
-    private static final int MAX_IO_THREADS = 8;
     private static final long FILE_POLL_MILLIS = 1000;
     private static final long CLIENT_DRAIN_TIMEOUT_SECONDS = 5;
 
@@ -123,14 +122,15 @@ final class NodeProcess implements NodeRuntime, ManagedLink.Listener {
         self = membership.getSelf();
         startLayout = membership.getCluster().layout();
         int coreCount = Runtime.getRuntime().availableProcessors();
-        // A replica has few sockets and needs its cores for workers; the other roles spend theirs on sockets.
-        boolean hostsReplicas = self.role().hostsReplicas();
-        int defaultWorkerCount =
-                coreCount <= 2 ? coreCount : Math.min(coreCount - 1, ThreadedWorkerPool.MAX_WORKER_COUNT);
+        boolean isHostShared = cluster.findActiveNodes().stream()
+                .anyMatch(
+                        node -> node.index() != fileSelf.index() && node.host().equals(fileSelf.host()));
+        ThreadCounts defaults = ThreadCounts.selectDefaults(self.role(), coreCount, isHostShared);
         workers = new ThreadedWorkerPool(
-                hostsReplicas ? cluster.settings().getInt(SettingKeys.WORKERS, defaultWorkerCount) : 1);
-        ioThreadCount = cluster.settings()
-                .getInt(SettingKeys.IO_THREADS, Math.min(coreCount / 2, hostsReplicas ? 1 : MAX_IO_THREADS));
+                self.role().hostsReplicas()
+                        ? cluster.settings().getInt(SettingKeys.WORKERS, defaults.workerCount())
+                        : 1);
+        ioThreadCount = cluster.settings().getInt(SettingKeys.IO_THREADS, defaults.ioThreadCount());
         archive = Archives.openConfigured(cluster, files.directory());
         clusterDirectory = files.directory();
         transport = new Transport(files, cluster, fileSelf, ioThreadCount, log, onFatalError);
