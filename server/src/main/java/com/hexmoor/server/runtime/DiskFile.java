@@ -25,7 +25,13 @@ public interface DiskFile extends AutoCloseable {
     /** Hints that these synced bytes are not read again soon, so that their memory can be reused for new writes. */
     default void evict(long fileOffset, long length) {}
 
+    /** The disk may receive the bytes at once, so that a later {@link #sync} is no burst. */
     void write(long fileOffset, byte[] source, int offset, int length);
+
+    /** Leaves the bytes in the page cache. This suits a file that is synced next, or that may be deleted before any sync. */
+    default void writeWithoutWriteback(long fileOffset, byte[] source, int offset, int length) {
+        write(fileOffset, source, offset, length);
+    }
 
     void truncate(long size);
 

@@ -11,6 +11,9 @@ import java.util.List;
 final class IdRunBuilder {
     private static final int STEP_PAGE_COUNT = 1024;
 
+    /** A smaller run is often merged and deleted before a checkpoint syncs it, and then never reaches the disk. */
+    private static final int MIN_WRITEBACK_PAGE_COUNT = 8192;
+
     /**
      * Buffers that the tasks of one queue share. Arrays this large would be garbage in the old generation.
      *
@@ -39,7 +42,11 @@ final class IdRunBuilder {
             long fileOffset = layout.getByteCount();
             ByteWriter output = scratch.output.clear();
             encodeRange(scratch.entries, scratch.rangePageCount, output);
-            file.handle.write(fileOffset, output.getArray(), 0, output.getLength());
+            if (layout.homePageCount < MIN_WRITEBACK_PAGE_COUNT) {
+                file.handle.writeWithoutWriteback(fileOffset, output.getArray(), 0, output.getLength());
+            } else {
+                file.handle.write(fileOffset, output.getArray(), 0, output.getLength());
+            }
         }
         if (isComplete() && writtenCount != layout.entryCount) {
             // A source has a page of another file.

@@ -49,6 +49,7 @@ final class DirectoryArchive implements Archive {
 
     private final Path base;
     private final Path root;
+    private final DirectorySyncer directorySyncer;
 
     /** Whether new entries get the root's owner, group and mode, because this process may not run as the nodes' user. */
     private final boolean copiesRootAccess;
@@ -60,6 +61,7 @@ final class DirectoryArchive implements Archive {
     private DirectoryArchive(Path base, Path root, boolean copiesRootAccess) {
         this.base = base;
         this.root = root;
+        directorySyncer = new DirectorySyncer(base, DirectorySyncer::forceDirectory);
         this.copiesRootAccess = copiesRootAccess;
     }
 
@@ -169,9 +171,9 @@ final class DirectoryArchive implements Archive {
             if (!hasStickyBit(staged)) {
                 throw new FileSystemException(staged.toString(), null, "the file system ignores the sticky bit");
             }
-            syncDirectories(staged);
+            directorySyncer.syncEntries(staged);
             Files.move(staged, root);
-            syncDirectories(root);
+            directorySyncer.syncEntries(root);
         } catch (IOException e) {
             throw new ArchiveException(Kind.UNAVAILABLE, PROVISIONAL_MARKER, e);
         }
@@ -184,7 +186,7 @@ final class DirectoryArchive implements Archive {
     /** Creates the directory of a new cluster if the base directory exists, or if createsBase. */
     void createRoot(boolean createsBase) throws IOException {
         if (!Files.isDirectory(root) && (createsBase || Files.isDirectory(base))) {
-            syncDirectories(Files.createDirectories(root));
+            directorySyncer.syncEntries(Files.createDirectories(root));
             // The operator need not be the nodes' user, which can write to the base directory.
             copyAccess(base, root);
         }
@@ -236,7 +238,7 @@ final class DirectoryArchive implements Archive {
         } finally {
             Files.deleteIfExists(upload);
         }
-        syncDirectories(parent);
+        directorySyncer.syncEntries(parent);
         return isWritten;
     }
 
@@ -254,17 +256,6 @@ final class DirectoryArchive implements Archive {
             }
         }
         return directory;
-    }
-
-    /** Another node may have created any entry between base and parent without syncing it yet. */
-    private void syncDirectories(Path parent) throws IOException {
-        for (Path directory = parent;
-                directory != null && directory.startsWith(base);
-                directory = directory.getParent()) {
-            try (FileChannel channel = FileChannel.open(directory)) {
-                channel.force(true);
-            }
-        }
     }
 
     private static void deleteAbandonedUploads(Path uploads) throws IOException {

@@ -16,7 +16,8 @@ final class ChannelFile implements DiskFile {
     /** FileChannel copies through a direct buffer of the transfer's size, which each thread then retains. */
     private static final int MAX_TRANSFER_BYTES = 512 << 10;
 
-    static final int WRITEBACK_CHUNK_BYTES = 128 << 10;
+    /** A disk spends more time on a request than on 128 KiB of data; see journal/disk-writes.md. */
+    static final int WRITEBACK_CHUNK_BYTES = 512 << 10;
 
     // After this many hits in the page cache, only one read in an interval is a system call, and the others use the
     // mapping.
@@ -109,6 +110,12 @@ final class ChannelFile implements DiskFile {
 
     @Override
     public void write(long fileOffset, byte[] source, int offset, int length) {
+        writeWithoutWriteback(fileOffset, source, offset, length);
+        writeBackCompletedChunks(fileOffset, fileOffset + length);
+    }
+
+    @Override
+    public void writeWithoutWriteback(long fileOffset, byte[] source, int offset, int length) {
         try {
             int total = 0;
             while (total < length) {
@@ -117,7 +124,6 @@ final class ChannelFile implements DiskFile {
         } catch (IOException e) {
             throw describeFailure("write", path, e);
         }
-        writeBackCompletedChunks(fileOffset, fileOffset + length);
     }
 
     @Override

@@ -129,7 +129,8 @@ final class LogFiles {
     }
 
     void write(Segment segment, int fileOffset, byte[] bytes, int offset, int length) {
-        selectFile(segment).write(fileOffset, bytes, offset, length);
+        // Linux throttles writeback as background work, and the fsync that follows would wait for it.
+        selectFile(segment).writeWithoutWriteback(fileOffset, bytes, offset, length);
     }
 
     /** Deletes durably, so that a truncated segment cannot return after a crash. */

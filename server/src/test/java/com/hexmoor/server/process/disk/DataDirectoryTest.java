@@ -118,6 +118,7 @@ class DataDirectoryTest {
                 DiskFile file = disk.open("USD/history/1")) {
             Path path = root.resolve("data/USD/history/1").toRealPath();
             file.write(ChannelFile.WRITEBACK_CHUNK_BYTES - 2, new byte[1], 0, 1);
+            file.writeWithoutWriteback(ChannelFile.WRITEBACK_CHUNK_BYTES - 1, new byte[1], 0, 1);
             assertThat(countDescriptors(path)).isEqualTo(1);
             file.write(ChannelFile.WRITEBACK_CHUNK_BYTES - 1, new byte[1], 0, 1);
             assertThat(countDescriptors(path)).isEqualTo(2);
