@@ -171,18 +171,18 @@ final class GatewaySelector {
     private @Nullable GatewayConnection advanceSampler(GatewayConnection current, boolean hasRetryDebt) {
         hasLeftHomeForLatency &= current.gateway != homeGateway;
         busyTick = isBusy ? tick : busyTick;
+        cheapMoveTick = isMoveCheap.getAsBoolean() ? tick : cheapMoveTick;
         if (tick - busyTick > TICKS_PER_SECOND + thresholdTicks) {
             sampler.cancelComparison();
             return null;
         }
-        if (hasRetryDebt || !isMoveCheap.getAsBoolean()) {
+        if (hasRetryDebt || cheapMoveTick < tick) {
             // A short backlog only postpones the verdict, because a slow gateway causes such backlogs.
-            if (tick - cheapMoveTick > TICKS_PER_SECOND) {
+            if (isSaturated()) {
                 sampler.cancelComparison();
             }
             return null;
         }
-        cheapMoveTick = tick;
         if (hasLeftHomeForLatency) {
             // A slow gateway seems fast while it is idle, so the client returns only when it needs the capacity.
             returnTick = Math.max(returnTick, tick + MIN_RETURN_TICKS);
@@ -191,6 +191,11 @@ final class GatewaySelector {
         hasLeftHomeForLatency |= faster != null;
         sampler.startIfDue(current, sentBytes);
         return faster;
+    }
+
+    /** Under a lasting backlog, single probes are often slow, and a move resends much to a gateway that is full too. */
+    private boolean isSaturated() {
+        return tick - cheapMoveTick > TICKS_PER_SECOND;
     }
 
     private void probeIfDue(GatewayConnection current) {
@@ -244,7 +249,7 @@ final class GatewaySelector {
             lastCandidate = (lastCandidate + 1) % gatewayCount.getAsInt();
         } while (lastCandidate == current.gateway);
         remainingCandidateCount--;
-        int winCount = meanProbeTicks > NOISY_THRESHOLD_SHARE * thresholdTicks ? NOISY_WIN_COUNT : 1;
+        int winCount = isSaturated() || meanProbeTicks > NOISY_THRESHOLD_SHARE * thresholdTicks ? NOISY_WIN_COUNT : 1;
         comparisons.add(new GatewayComparison(current, connect.apply(lastCandidate), thresholdTicks, winCount));
     }
 

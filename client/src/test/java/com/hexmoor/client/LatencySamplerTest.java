@@ -81,6 +81,22 @@ class LatencySamplerTest implements ResultListener {
     }
 
     @Test
+    void saturatedConnectionMovesOnlyIfProbesStaySlow() {
+        connect(1);
+        unansweredCount = 5000;
+        runTraffic(3, BUSY_TRANSFERS_PER_TICK, gateway -> 5);
+        // In each second, gateway 0 answers no probe for 150 ms.
+        runTraffic(
+                20,
+                BUSY_TRANSFERS_PER_TICK,
+                gateway -> gateway == 0 ? Math.max(5, 150 - TimeUnit.NANOSECONDS.toMillis(nowNanos) % 1000) : 5);
+        assertThat(moveCount).isZero();
+
+        runTraffic(2, BUSY_TRANSFERS_PER_TICK, gateway -> gateway == 0 ? 200 : 5);
+        assertThat(moveCount).isOne();
+    }
+
+    @Test
     void resendsInOrderAndReturnsUnderLastingBacklog() {
         connect(1);
         unansweredCount = 500;

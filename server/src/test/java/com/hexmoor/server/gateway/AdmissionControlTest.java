@@ -282,12 +282,23 @@ class AdmissionControlTest {
     }
 
     @Test
+    void resendsAfterAFailoverAreAdmittedAsFastAsFreshOperations() {
+        int duplicate = Outcome.markDuplicate(Outcome.COMMITTED);
+        long freshNanos = measureBurstNanos(Outcome.COMMITTED, 0);
+
+        assertThat(measureBurstNanos(duplicate, 200)).isLessThan(freshNanos * 5 / 4);
+    }
+
+    @Test
     void repeatedIdsRaiseTheCostOfTheirPrincipalsOperations() {
+        fixture.relays.forEach(relay -> relay.originalAgeMillis = 2000);
         fixture.relays.forEach(relay -> relay.outcome = Outcome.markDuplicate(Outcome.COMMITTED));
         sendLoad(1, 3000);
         client.waitForAllResults();
         fixture.relays.forEach(relay -> relay.nanosPerOperation = Scheduler.SECOND);
-        sendLoad(1, 1);
+        // The first connection's operations now wait for id lookups.
+        FrameClient second = fixture.connectClient(0, GatewayFixture.ADMIN_SECRET);
+        second.sendOperations(FrameClient.TIMEOUT_MILLIS, createTransfer(1, USD, 1, 2, 1));
         fixture.runForMillis(20);
 
         assertThat(fixture.getGateway(0).sumMetric("hexmoor_gateway_cost_in_flight"))
@@ -480,6 +491,24 @@ class AdmissionControlTest {
         int answeredCount = client.results.size() - startCount;
         client.waitForAllResults();
         return answeredCount;
+    }
+
+    /** Returns the longest latency in a burst of 10,000 operations that end with outcome, at the default window. */
+    private static long measureBurstNanos(int outcome, long originalAgeMillis) {
+        var distant = GatewayFixture.startWithScriptedRelays(Map.of());
+        distant.cluster.getNetwork().setMeanLatencyNanos(5 * Scheduler.MILLISECOND);
+        distant.relays.forEach(relay -> relay.outcome = outcome);
+        distant.relays.forEach(relay -> relay.originalAgeMillis = originalAgeMillis);
+        List<byte[]> items = Collections.nCopies(1000, Operations.encode(createTransfer(1, USD, 1, 2, 1)));
+        for (int frame = 0; frame < 10; frame++) {
+            distant.admin.sendItems(FrameClient.TIMEOUT_MILLIS, items);
+        }
+        distant.admin.waitForAllResults();
+        assertThat(distant.admin.results.values()).allMatch(result -> result.code() == null);
+        return distant.admin.results.values().stream()
+                .mapToLong(FrameClient.Result::latencyNanos)
+                .max()
+                .orElseThrow();
     }
 
     private void sendLoad(int operationsPerMilli, int durationMillis) {

@@ -41,7 +41,7 @@ final class ScriptedRelay implements Node {
     private static final long HEALTH_INTERVAL_NANOS = 50 * Scheduler.MILLISECOND;
 
     private record QueuedChunk(
-            long session, long firstPosition, int operationCount, long arrivalNanos, long doneNanos) {}
+            long session, long firstPosition, int operationCount, long timeMillis, long arrivalNanos, long doneNanos) {}
 
     /** A READ_BALANCES message that the test answers. */
     record BalanceRead(Link gateway, long minPosition, List<Long> tokens, List<Long> accounts) {
@@ -61,6 +61,7 @@ final class ScriptedRelay implements Node {
     long secondReplicaNanosPerOperation;
 
     int outcome = Outcome.COMMITTED;
+    long originalAgeMillis;
     int maxLagMillis;
     long nanosPerOperation;
     long chunkCount;
@@ -133,7 +134,7 @@ final class ScriptedRelay implements Node {
             QueuedChunk chunk = queue.removeFirst();
             var results = new ResultStream();
             for (int offset = 0; offset < chunk.operationCount; offset++) {
-                results.addOutcome(chunk.firstPosition + offset, outcome, 0, runtime.getEpochMillis());
+                results.addOutcome(chunk.firstPosition + offset, outcome, 0, chunk.timeMillis - originalAgeMillis);
             }
             sendResults(gateways.get(chunk.session), results);
         }
@@ -155,19 +156,24 @@ final class ScriptedRelay implements Node {
                 var results = new ResultStream();
                 results.addPlacement(chunk.sequenceNumber(), position + 1, batch.timeMillis());
                 sendResults(gateways.get(chunk.session()), results);
-                addChunk(queue, chunk, nanosPerOperation);
-                addChunk(secondReplicaQueue, chunk, Math.max(nanosPerOperation, secondReplicaNanosPerOperation));
+                addChunk(queue, chunk, batch.timeMillis(), nanosPerOperation);
+                addChunk(
+                        secondReplicaQueue,
+                        chunk,
+                        batch.timeMillis(),
+                        Math.max(nanosPerOperation, secondReplicaNanosPerOperation));
                 chunkCount++;
             }
             position += chunk.operationCount();
         }
     }
 
-    private void addChunk(ArrayDeque<QueuedChunk> target, Batch.Chunk chunk, long operationNanos) {
+    private void addChunk(ArrayDeque<QueuedChunk> target, Batch.Chunk chunk, long timeMillis, long operationNanos) {
         long nowNanos = runtime.getNanoTime();
         long startNanos = target.isEmpty() ? nowNanos : Math.max(nowNanos, target.getLast().doneNanos);
         long doneNanos = startNanos + operationNanos * chunk.operationCount();
-        target.add(new QueuedChunk(chunk.session(), position + 1, chunk.operationCount(), nowNanos, doneNanos));
+        target.add(new QueuedChunk(
+                chunk.session(), position + 1, chunk.operationCount(), timeMillis, nowNanos, doneNanos));
     }
 
     private int measureDelayMillis(ArrayDeque<QueuedChunk> source) {

@@ -253,14 +253,13 @@ public final class AdmissionControl {
                 .anyMatch(index -> gates[operation.participants[index]].load.silent());
     }
 
-    /** Counts an operation of submission as answered with outcome. */
-    public void completeOperation(AdmittedOperations submission, int outcome) {
+    /** Counts an operation of submission as answered with outcome. isOldRetry says that it repeats one that replicas no longer have in memory. */
+    public void completeOperation(AdmittedOperations submission, int outcome, boolean isOldRetry) {
         changeOperationsInFlight(submission.connection(), -1);
         if (outcome != Outcome.COMMITTED) {
             refundOpening(submission);
         }
-        window.completeOperation(
-                submission.charge(), Outcome.isDuplicate(outcome) || Outcome.getCode(outcome) == Outcome.ID_CONFLICT);
+        window.completeOperation(submission.charge(), isOldRetry || Outcome.getCode(outcome) == Outcome.ID_CONFLICT);
     }
 
     /** Counts an operation of submission as answered without an outcome. mayBeSequenced is false for a refusal. */

@@ -19,7 +19,7 @@ public final class AdmissionWindow {
     /** Bounds the latency from queues that no ledger reports, such as the sequencer's, in target delays. */
     private static final int MAX_UNREPORTED_DELAYS = 2;
 
-    /** The extra cost of a repeated id, for which each replica reads the original from its history. */
+    /** The extra cost of an old repeated id, for which each replica reads the original from its history's files. */
     private static final int REPEAT_COST = 24;
 
     /** The share of repeats is a moving average over 2 to the power of this many outcomes. */

@@ -202,14 +202,15 @@ public final class OutcomeTracker {
             TrackedChunk chunk, int index, int outcome, long originalPosition, long originalTimeMillis, long nowNanos) {
         long position = chunk.getPosition(index);
         Submission submission = chunk.removeEntry(index);
-        admission.completeOperation(submission, outcome);
+        boolean isDuplicate = Outcome.isDuplicate(outcome);
+        boolean isOldRetry = isDuplicate && chunk.timeMillis - originalTimeMillis >= RetryScore.MIN_AGE_MILLIS;
+        admission.completeOperation(submission, outcome, isOldRetry);
         if (chunk.isAnswered()) {
             chunk.heapCharges.forEach(UnreportedUsage.ChunkUnits::releaseUnits);
         }
         latencies.recordDuration(nowNanos - submission.arrivalNanos(), 1);
         outcomeDurations.recordDuration(nowNanos - chunk.stageStartNanos, 1);
-        boolean isDuplicate = Outcome.isDuplicate(outcome);
-        if (isDuplicate && chunk.timeMillis - originalTimeMillis >= RetryScore.MIN_AGE_MILLIS) {
+        if (isOldRetry) {
             submission.connection().retryScore.addOldRetry();
         }
         if (submission.listener() != null) {
