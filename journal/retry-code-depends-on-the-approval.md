@@ -15,6 +15,6 @@
 | One lookup for each duplicate, at once | A principal has about 1,000 query permits, so a resent file of rejected direct debits would be refused in part |
 | Lookups queued by principal, 16 at a time | Chosen |
 
-**Cost.** One query for each such retry; it was not timed. A retry whose lookup does not finish by its deadline gets `timeout`. A token that may not see the original, because a wider token submitted it, still gets the code of its own approvals.
+**Cost.** One query for each such retry, and [a wait of up to 1 s](rejected-retries-waited-for-lookups.md), which also lists the cases that remain open.
 
 **Tests.** `QuoteRejectionTest`: `retryWithAnotherKindOfApprovalReturnsTheFirstResult`, `retryWithAnApprovalForItsIdDoesNotRevealAWithheldCode` and `frameOfMoreRetriesThanQueryPermitsGetsTheFirstResults`.

@@ -78,7 +78,11 @@ final class GatewayFixture {
 
     /** Starts every node, and opens the accounts 1 to 9 on each ledger. */
     static GatewayFixture startCluster(Map<String, String> settings) {
-        var fixture = new GatewayFixture(settings, false, GatewayNode::new);
+        return startCluster(settings, GatewayNode::new);
+    }
+
+    static GatewayFixture startCluster(Map<String, String> settings, Function<NodeRuntime, Node> gatewayFactory) {
+        var fixture = new GatewayFixture(settings, false, gatewayFactory);
         Operation[] openings = IntStream.range(0, 9 * Operations.LEDGERS.size())
                 .mapToObj(index -> Operations.createOpening(index / 9, 1 + index % 9, OPENING_BALANCE))
                 .toArray(Operation[]::new);

@@ -138,7 +138,7 @@ public final class ApprovalFilter {
     }
 
     /** After any other failure of the lookup, such as the token's revocation, the id may have a first result. */
-    static boolean provesNoVisibleOriginal(Reply.Failure failure) {
+    private static boolean provesNoVisibleOriginal(Reply.Failure failure) {
         return failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.FORBIDDEN;
     }
 

@@ -1,7 +1,6 @@
 package com.hexmoor.server.gateway.approval;
 
 import com.hexmoor.protocol.codec.Outcome;
-import com.hexmoor.protocol.frame.ErrorCode;
 import com.hexmoor.protocol.frame.RecordPage;
 import com.hexmoor.protocol.frame.Reply;
 import com.hexmoor.protocol.frame.Request;
@@ -18,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies {@link QuoteRejections} to the results of submissions. Approvals are no part of an id's content, so only the original's record shows
- * whether a duplicate's code was withheld. Such a duplicate gets its outcome from a lookup.
+ * whether a duplicate's code was withheld. Such a duplicate gets its outcome from a lookup. Without a timely one it is redacted by its own
+ * approvals, which gives the first code unless the kind of approval has changed.
  */
 public final class ResultRedactor {
     /** For each principal. Further duplicates wait, so that a frame of them does not exhaust its query permits. */
@@ -26,17 +26,31 @@ public final class ResultRedactor {
 
     private static final long RETRY_INTERVAL_NANOS = 20_000_000;
 
-    /** It is no refusal, because the duplicate may be in the log. */
-    private static final Reply.Failure ORIGINAL_UNREAD = new Reply.Failure(
-            ErrorCode.TIMEOUT, "the first result of this id could not be read; retry with the same id");
+    /** Includes the time in the queue. The outcome is already decided, so it must not depend on the archive or the rate of lookups. */
+    private static final long MAX_LOOKUP_WAIT_NANOS = 1_000_000_000;
 
-    private record Duplicate(
-            ClientConnection connection,
-            long operationNumber,
-            ApprovedTransfer transfer,
-            int outcome,
-            long position,
-            long timeMillis) {}
+    private static final class Duplicate {
+        final ClientConnection connection;
+        final long operationNumber;
+        final ApprovedTransfer transfer;
+        final long position;
+        final long timeMillis;
+        long lookupDeadlineNanos;
+        boolean isAnswered;
+
+        Duplicate(
+                ClientConnection connection,
+                long operationNumber,
+                ApprovedTransfer transfer,
+                long position,
+                long timeMillis) {
+            this.connection = connection;
+            this.operationNumber = operationNumber;
+            this.transfer = transfer;
+            this.position = position;
+            this.timeMillis = timeMillis;
+        }
+    }
 
     private static final class LookupQueue {
         final ArrayDeque<Duplicate> waiting = new ArrayDeque<>();
@@ -74,7 +88,9 @@ public final class ResultRedactor {
         if (transfer == null || QuoteRejections.redactOutcome(outcome, transfer.firstForeignCheck()) == outcome) {
             output.addOutcome(connection, operationNumber, outcome, position, timeMillis);
         } else if (Outcome.isDuplicate(outcome)) {
-            queueLookup(new Duplicate(connection, operationNumber, transfer, outcome, position, timeMillis));
+            queueLookup(
+                    new Duplicate(connection, operationNumber, transfer, position, timeMillis),
+                    redactForAttempt(outcome, transfer));
         } else {
             output.addOutcome(connection, operationNumber, redactForAttempt(outcome, transfer), position, timeMillis);
         }
@@ -84,7 +100,11 @@ public final class ResultRedactor {
         return transfer.usesQuote() ? QuoteRejections.redactOutcome(outcome, transfer.firstForeignCheck()) : outcome;
     }
 
-    private void queueLookup(Duplicate duplicate) {
+    private void queueLookup(Duplicate duplicate, int fallbackOutcome) {
+        long nowNanos = runtime.getNanoTime();
+        duplicate.lookupDeadlineNanos =
+                nowNanos + Math.clamp((duplicate.transfer.deadlineNanos() - nowNanos) / 2, 0, MAX_LOOKUP_WAIT_NANOS);
+        timers.scheduleAt(duplicate.lookupDeadlineNanos, () -> answerDuplicate(duplicate, fallbackOutcome));
         admission.changeOperationsInFlight(duplicate.connection, 1);
         LookupQueue queue = queuesByPrincipal.computeIfAbsent(
                 duplicate.connection.getToken().principalNumber(), _ -> new LookupQueue());
@@ -103,9 +123,9 @@ public final class ResultRedactor {
 
     private void startLookup(LookupQueue queue, Duplicate duplicate) {
         ApprovedTransfer transfer = duplicate.transfer;
-        long timeoutMillis = (transfer.deadlineNanos() - runtime.getNanoTime()) / GatewaySettings.NANOS_PER_MILLI;
+        long timeoutMillis = (duplicate.lookupDeadlineNanos - runtime.getNanoTime()) / GatewaySettings.NANOS_PER_MILLI;
         if (timeoutMillis <= 0 || !duplicate.connection.isOpen()) {
-            completeDuplicate(queue, duplicate, Outcome.UNDECIDED);
+            finishLookup(queue, duplicate);
             return;
         }
         var lookup = new Request.LookupTransfer(
@@ -113,40 +133,41 @@ public final class ResultRedactor {
         requests.runRequest(duplicate.connection, (int) timeoutMillis, lookup, reply -> {
             if (reply instanceof Reply.Failure failure && failure.code().isRetryable()) {
                 scheduleLookup(queue, duplicate, RETRY_INTERVAL_NANOS);
-            } else {
-                completeDuplicate(queue, duplicate, findOutcome(duplicate, reply));
+                return;
             }
+            // The reply is already redacted for the token. It has no record if only a token with another scope may see
+            // the original.
+            if (reply instanceof Reply.Records records) {
+                RecordPage.Cursor original = records.page().openCursor();
+                if (original.readNext() && original.getPosition() == duplicate.position) {
+                    answerDuplicate(duplicate, Outcome.markDuplicate(original.getOutcome()));
+                }
+            }
+            finishLookup(queue, duplicate);
         });
     }
 
-    /** Returns UNDECIDED if reply, which is already redacted for the token, does not describe the original. */
-    private static int findOutcome(Duplicate duplicate, Reply reply) {
-        if (reply instanceof Reply.Records records) {
-            RecordPage.Cursor original = records.page().openCursor();
-            return original.readNext() && original.getPosition() == duplicate.position
-                    ? Outcome.markDuplicate(original.getOutcome())
-                    : Outcome.UNDECIDED;
+    /** Only the first call for duplicate has an effect. */
+    private void answerDuplicate(Duplicate duplicate, int outcome) {
+        if (duplicate.isAnswered) {
+            return;
         }
-        // The token may not see the original, so a token with another scope got the first result.
-        return reply instanceof Reply.Failure failure && ApprovalFilter.provesNoVisibleOriginal(failure)
-                ? redactForAttempt(duplicate.outcome, duplicate.transfer)
-                : Outcome.UNDECIDED;
-    }
-
-    private void completeDuplicate(LookupQueue queue, Duplicate duplicate, int outcome) {
+        duplicate.isAnswered = true;
         ClientConnection connection = duplicate.connection;
         admission.changeOperationsInFlight(connection, -1);
-        if (outcome == Outcome.UNDECIDED) {
-            output.addError(connection, duplicate.operationNumber, ORIGINAL_UNREAD);
-        } else {
-            output.addOutcome(connection, duplicate.operationNumber, outcome, duplicate.position, duplicate.timeMillis);
-        }
+        output.addOutcome(connection, duplicate.operationNumber, outcome, duplicate.position, duplicate.timeMillis);
         output.flushLargeResults(connection);
+    }
+
+    private void finishLookup(LookupQueue queue, Duplicate duplicate) {
         Duplicate next = queue.waiting.poll();
+        while (next != null && next.isAnswered) {
+            next = queue.waiting.poll();
+        }
         if (next != null) {
             scheduleLookup(queue, next, 0);
         } else if (--queue.runningCount == 0) {
-            queuesByPrincipal.remove(connection.getToken().principalNumber());
+            queuesByPrincipal.remove(duplicate.connection.getToken().principalNumber());
         }
     }
 }
