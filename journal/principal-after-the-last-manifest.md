@@ -13,6 +13,6 @@ An added ledger had the same effect. A revocation in that time made the restore 
 
 **Rejected, not built.** A manifest after the fence: every reader takes the fence for the head.
 
-**Limits.** It needs cluster version 5. A leader that is elected after the fence announces no roots, so only replicas that already have them upload; `restore` then names the missing positions, and needs consent.
+**Limits.** It needs cluster version 5. A leader that was elected after the fence [announced no roots](restart-after-a-fence.md), which was fixed later.
 
 **Tests.** In `FencedLogTest`, `lastTransferOfANewPrincipalIsRestored`, `ledgerAddedAfterTheLastManifestIsRestored`, `revocationAfterTheLastManifestEndsOnlyThatToken` and `finalStateOfALogWithoutTheLastManifestIsIgnored`; `RestoreCommandTest.principalOfTheAcknowledgementIsRestored`.

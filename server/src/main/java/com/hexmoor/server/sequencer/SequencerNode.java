@@ -220,7 +220,7 @@ public final class SequencerNode implements Node {
                 proposer.recordFixedSettings();
             }
         }
-        catalog.doWork(!raft.isTransferring() && isLogVerified(), nowNanos);
+        catalog.doWork(!raft.isTransferring() && isLogConfirmedByReplicas(), nowNanos);
         retention.checkSegments(nowNanos);
         deadlineNanos =
                 Math.min(deadlineNanos, raft.sendOutput(nowNanos, proposer != null && proposer.getPendingBytes() > 0));
@@ -317,7 +317,11 @@ public final class SequencerNode implements Node {
 
     /** New operations must not take positions that the replicas have already executed in a lost log. */
     private boolean isLogVerified() {
-        return raft.hasCommittedInTerm() && retention.hasInformativeReport() && !mayLogBeLost();
+        return isLogConfirmedByReplicas() && !catalog.mayLogBeLost();
+    }
+
+    private boolean isLogConfirmedByReplicas() {
+        return raft.hasCommittedInTerm() && retention.hasInformativeReport() && !isLogBehindReplica();
     }
 
     /** One ledger node on an empty disk agrees with a log that has only the ledgers' creations, so that needs two zones. */

@@ -26,11 +26,18 @@ import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored cluster has taken the next manifest number of its source. */
 class FencedLogTest {
     private static final UUID SUCCESSOR = new UUID(7, 7);
+
+    enum Restart {
+        LEADER,
+        ALL_SEQUENCERS,
+        ALL_BEFORE_FENCE
+    }
 
     private final DamageCluster cluster =
             new DamageCluster(Map.of("archive_url", "file:/archive", "archive_interval_millis", "1500"));
@@ -172,6 +179,55 @@ class FencedLogTest {
         assertThat(SimulatedRestores.findPosition(store))
                 .isGreaterThan(archivedPosition)
                 .isEqualTo(cluster.started.getDecidedPosition());
+    }
+
+    /** The leader and every replica restart before the last upload. fenceDelayMillis shifts the fence within the upload interval. */
+    @ParameterizedTest
+    @CsvSource({
+        "LEADER,0",
+        "LEADER,700",
+        "ALL_SEQUENCERS,0",
+        "ALL_SEQUENCERS,350",
+        "ALL_SEQUENCERS,700",
+        "ALL_BEFORE_FENCE,0"
+    })
+    void restartedSourceArchivesWhatItHasAcknowledged(Restart restart, int fenceDelayMillis) {
+        cluster.submitTransfers("USD", 20);
+        cluster.context.getScheduler().runFor(fenceDelayMillis * SECOND / 1000);
+        List<SimulatedMachine> hosts = cluster.context.findMachines(node -> node.role() == Role.LEDGER);
+        if (restart != Restart.ALL_BEFORE_FENCE) {
+            ManifestStore.writeFence(store, SUCCESSOR);
+        }
+        store.setFailureProbability(1);
+        cluster.started.submitTransfers(20);
+        cluster.started.requireFinished(SECOND);
+        long acknowledgedPosition = sequencers.stream()
+                .mapToLong(sequencer -> sequencer.getStatus().position())
+                .max()
+                .orElseThrow();
+        hosts.forEach(SimulatedMachine::crash);
+        if (restart == Restart.ALL_BEFORE_FENCE) {
+            sequencers.forEach(SimulatedMachine::crash);
+            store.setFailureProbability(0);
+            ManifestStore.writeFence(store, SUCCESSOR);
+            sequencers.forEach(sequencer -> sequencer.start(NodeFactory::createNode));
+        } else {
+            cluster.runFor(2);
+            store.setFailureProbability(0);
+            cluster.waitUntil("the fence is acknowledged", () -> FenceObjects.readAcknowledgement(store) != null);
+            sequencers.stream()
+                    .filter(sequencer ->
+                            restart != Restart.LEADER || sequencer.getStatus().leader())
+                    .toList()
+                    .forEach(sequencer -> cluster.restartMachine(sequencer, _ -> {}));
+        }
+        assertThat(SimulatedRestores.findPosition(store)).isLessThan(acknowledgedPosition);
+
+        hosts.forEach(host -> host.start(NodeFactory::createNode));
+        cluster.runFor(20);
+
+        assertThat(SimulatedRestores.findPosition(store)).isEqualTo(acknowledgedPosition);
+        requireNoAdmission(SUCCESSOR.toString());
     }
 
     /** It cannot tell the restore from an outage of its archive, in which it must keep committing. */

@@ -44,7 +44,7 @@ public final class CatalogService {
     /** Null unless this sequencer leads. */
     private @Nullable Proposer proposer;
 
-    /** Null unless this sequencer leads a verified log, or did so until a fence: a replica needs its roots for its last uploads. */
+    /** Null unless this sequencer leads a log that is verified, or is so except for its fence: a replica needs its roots for its last uploads. */
     private @Nullable RootCollector roots;
 
     private long nextUpdateNanos;
@@ -129,8 +129,9 @@ public final class CatalogService {
         rollbackCheck.sendReport(publisher.getReport(), getNewestState(), nowNanos);
     }
 
-    /** isVerifiedLeader is whether this sequencer leads, may append, and neither a replica nor a store contradicts its log. */
-    public void doWork(boolean isVerifiedLeader, long nowNanos) {
+    /** isConfirmedLeader is whether this sequencer leads, may append, and no replica contradicts its log. */
+    public void doWork(boolean isConfirmedLeader, long nowNanos) {
+        boolean isVerifiedLeader = isConfirmedLeader && !mayLogBeLost();
         if (isVerifiedLeader) {
             rollbackCheck.markPassed();
         }
@@ -156,6 +157,10 @@ public final class CatalogService {
             advanceCatalog(proposer, roots, nowNanos);
         } else if (rollbackCheck.findSuccessorId(getNewestState()).isEmpty()) {
             roots = null;
+        } else if (roots == null && isConfirmedLeader && mayAnnounceAfterFence()) {
+            roots = new RootCollector(runtime);
+            // The store's head is the fence, so the replicas look for the manifest or its parent themselves.
+            roots.announceManifest(catalog, false);
         }
     }
 
@@ -209,6 +214,15 @@ public final class CatalogService {
 
     private boolean isUnverified(SequencerState state) {
         return rollbackCheck.isAwaitingArchive() || rollbackCheck.findConflict(state) != null;
+    }
+
+    /** Returns whether a fenced log has committed this leader's branch, and the stores show no loss. */
+    private boolean mayAnnounceAfterFence() {
+        LogCatalog catalog = committedState.getCatalog();
+        return catalog.hasManifest()
+                && catalog.getBranchId() == getNewestState().getCatalog().getBranchId()
+                && !rollbackCheck.isAwaitingArchive()
+                && rollbackCheck.findLoss(committedState) == null;
     }
 
     /**

@@ -150,6 +150,12 @@ final class RollbackCheck {
             return "The restored cluster " + successorId
                     + " has taken over, so this cluster is fenced and admits nothing. Stop its nodes.";
         }
+        return findLoss(state);
+    }
+
+    /** Like {@link #findConflict}, but a fence is no conflict by itself. */
+    @Nullable
+    String findLoss(SequencerState state) {
         LogCatalog catalog = state.getCatalog();
         long archivedPosition = 0;
         String conflict = null;
