@@ -17,6 +17,10 @@ the certified one names them, and may be served as a snapshot. The previous rele
 **Cost.** It applies only to a ledger with unordered ids and deleted history, and was not measured. After a rebuild, a move or a restore, one background thread reads that history from the archive twice. Until it ends, that replica needs the archive for old retries,
 and if fewer than two replicas have digests, as after a restore, gateways look unordered ids up. A lost segment stops the derivation at its position.
 
+**Open: a lost segment.** A model testing the restore found that this stop is permanent, and that the dropped digests were the last copy of that segment's results. With one old segment lost, 130 of 600 sampled retries were refused after
+rebuilds of all three replicas, and 159 after a restore; 22598a6b answered all 600 after the restore. No answer was wrong, and fresh transfers committed. No fix was tried. One would keep the inherited digests until they are derived again, and use them
+only for segments that are lost, where a copy could again confirm its source's error. `UncertifiedIdStateTest.digestsOfALostSegmentOutlastRebuilds` is expected to fail.
+
 **Limits.** It needs cluster version 5. The [recomputation in a restore](restore-recomputes.md) still reads the digests of its snapshot.
 
 **Tests.** `ClaimDigestsTest.copyDoesNotInheritAWrongDigest`, which now also marks the files as a receiver does, and `inheritedDigestsStayUnusedAfterARestartAndOwnOnesAreKept`; `UncertifiedIdStateTest.rebuiltReplicaDerivesItsOwnDigests`.

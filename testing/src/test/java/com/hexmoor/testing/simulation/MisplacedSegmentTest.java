@@ -130,7 +130,7 @@ class MisplacedSegmentTest {
         return key;
     }
 
-    private static String getSegmentKey(SimulatedArchive archive, int ledger, int number) {
+    static String getSegmentKey(SimulatedArchive archive, int ledger, int number) {
         TreeEntry entry = SimulatedRestores.loadTree(archive, ledger).findEntry(EntryKind.SEGMENT, number);
         return Objects.requireNonNull(entry).objects().getFirst().key();
     }

@@ -14,7 +14,9 @@ import com.hexmoor.server.files.ChecksummedBlock;
 import com.hexmoor.server.ledger.lifecycle.Replica;
 import com.hexmoor.server.messages.IdRanges;
 import com.hexmoor.server.runtime.DiskFile;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
+import com.hexmoor.server.simulation.SimulatedArchive;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +99,35 @@ class UncertifiedIdStateTest {
                 .allMatch(call -> call.getLastResult().duplicate());
     }
 
+    @Test
+    @ExpectedFailure("the retries of a lost segment's ids")
+    void digestsOfALostSegmentOutlastRebuilds() {
+        requireDuplicatesOfALostSegment(cluster.replicas);
+    }
+
+    @Test
+    void digestsOfALostSegmentAnswerRetries() {
+        requireDuplicatesOfALostSegment(List.of());
+    }
+
+    private void requireDuplicatesOfALostSegment(List<SimulatedMachine> rebuiltReplicas) {
+        archiveTransfers(Fault.DIGEST);
+        SimulatedArchive archive = cluster.context.getCluster().getArchive();
+        archive.delete(MisplacedSegmentTest.getSegmentKey(archive, 0, 1));
+        for (SimulatedMachine replica : rebuiltReplicas) {
+            cluster.restartWithEmptyDisk(replica);
+            cluster.waitUntilReady(replica);
+            cluster.runFor(10);
+        }
+
+        List<SimulatedClient.Call> calls = startTransfers(Fault.DIGEST, 1, 400);
+        cluster.runFor(20);
+
+        assertThat(calls)
+                .as("the retries of a lost segment's ids")
+                .allMatch(call -> call.isFinished() && call.getLastResult().duplicate());
+    }
+
     private static List<String> listDigestNames(SimulatedMachine machine) {
         return machine.getDisk().listPaths().stream()
                 .filter(path -> path.contains("USD") && path.endsWith(".claims"))
@@ -157,15 +188,19 @@ class UncertifiedIdStateTest {
     }
 
     private List<SimulatedClient.Call> submitTransfers(Fault fault, long firstNumber, long endNumber) {
+        List<SimulatedClient.Call> calls = startTransfers(fault, firstNumber, endNumber);
+        cluster.started.requireFinished(90 * Scheduler.SECOND);
+        return calls;
+    }
+
+    private List<SimulatedClient.Call> startTransfers(Fault fault, long firstNumber, long endNumber) {
         Workload workload = cluster.started.workload;
-        List<SimulatedClient.Call> calls = workload.submitOperations(
+        return workload.submitOperations(
                 workload.getAdmin(),
                 LongStream.range(firstNumber, endNumber)
                         .<LedgerOperation>mapToObj(
                                 number -> Transfer.of(createId(fault, number), "USD", PAYER, PAYEE, 1))
                         .toList());
-        cluster.started.requireFinished(90 * Scheduler.SECOND);
-        return calls;
     }
 
     private static TransferId createId(Fault fault, long number) {
