@@ -21,23 +21,25 @@ final class ColdCheckPool {
 
     /**
      * @param lookupThreadCount the threads that lookups may occupy
+     * @param minSplitCount the batches into which waiting lookups are split even if fewer threads are idle
      * @param intervalNanos the time between the starts of batches below minBatchSize
      */
     record Policy(
             int threadCount,
             int lookupThreadCount,
+            int minSplitCount,
             int minBatchSize,
             int maxBatchSize,
             long intervalNanos,
             boolean sortsChecks) {
         /** Waking a thread costs as much as dozens of reads from the page cache. */
-        static final Policy LOCAL = new Policy(4, 2, 256, 1024, 2_000_000, false);
+        static final Policy LOCAL = new Policy(4, 2, 1, 256, 1024, 2_000_000, false);
 
         /** The records of retries must delay neither execution nor the searches of fresh ids. */
-        static final Policy RETRIES = new Policy(2, 2, 256, 2048, 2_000_000, true);
+        static final Policy RETRIES = new Policy(2, 2, 1, 256, 2048, 2_000_000, true);
 
-        /** Latency dominates a request to the archive, so checks are spread over all threads. */
-        static final Policy ARCHIVE = new Policy(40, 32, 1, 1024, 0, true);
+        /** Latency dominates a request to the archive, and a batch makes its requests in turn, so checks are spread over all threads. */
+        static final Policy ARCHIVE = new Policy(40, 32, 32, 1, 1024, 0, true);
     }
 
     record Worker(BackgroundQueue queue, ColdSearch search) {}
@@ -62,6 +64,9 @@ final class ColdCheckPool {
     private final ArrayDeque<Worker> idleWorkers;
     private final ArrayDeque<ColdCheck> operations = new ArrayDeque<>();
     private final ArrayDeque<ColdCheck> lookups = new ArrayDeque<>();
+
+    /** The batches of the last split of lookups that have no thread yet. */
+    private final ArrayDeque<List<ColdCheck>> splitLookups = new ArrayDeque<>();
 
     /** Oldest first. */
     private final List<Batch> operationBatches = new ArrayList<>();
@@ -131,7 +136,7 @@ final class ColdCheckPool {
     /** Passes the batches that are due to startBatch, and returns when to call again. */
     long startBatches(long nowNanos, Consumer<Batch> startBatch) {
         int waitingCount = operations.size() + lookups.size();
-        if (waitingCount == 0) {
+        if (waitingCount == 0 && splitLookups.isEmpty()) {
             return Long.MAX_VALUE;
         }
         if (nowNanos < nextStartNanos && waitingCount < policy.minBatchSize) {
@@ -139,15 +144,25 @@ final class ColdCheckPool {
         }
         // Rounded, so that the indexes of a node start their batches together.
         nextStartNanos = nowNanos + policy.intervalNanos - Math.floorMod(nowNanos, Math.max(1, policy.intervalNanos));
-        startBatches(operations, idleWorkers.size(), startBatch);
-        startBatches(lookups, Math.min(idleWorkers.size(), policy.lookupThreadCount - lookupBatchCount), startBatch);
+        takeBatches(operations, idleWorkers.size()).forEach(checks -> startBatch.accept(createBatch(checks)));
+        while (countIdleLookupThreads() > 0 && !(splitLookups.isEmpty() && lookups.isEmpty())) {
+            if (splitLookups.isEmpty()) {
+                splitLookups.addAll(takeBatches(lookups, Math.max(countIdleLookupThreads(), policy.minSplitCount)));
+            }
+            startBatch.accept(createBatch(splitLookups.remove()));
+        }
         return Long.MAX_VALUE;
     }
 
-    private void startBatches(ArrayDeque<ColdCheck> waiting, int maxBatchCount, Consumer<Batch> startBatch) {
+    private int countIdleLookupThreads() {
+        return Math.min(idleWorkers.size(), policy.lookupThreadCount - lookupBatchCount);
+    }
+
+    /** Removes the oldest checks from waiting, and splits them into at most maxBatchCount batches. */
+    private List<List<ColdCheck>> takeBatches(ArrayDeque<ColdCheck> waiting, int maxBatchCount) {
         int checkCount = Math.min(waiting.size(), maxBatchCount * policy.maxBatchSize);
         if (checkCount == 0) {
-            return;
+            return List.of();
         }
         List<ColdCheck> taken = new ArrayList<>(checkCount);
         while (taken.size() < checkCount) {
@@ -157,16 +172,21 @@ final class ColdCheckPool {
             taken.sort(READ_ORDER);
         }
         int batchSize = Math.ceilDiv(checkCount, Math.clamp(checkCount / policy.minBatchSize, 1, maxBatchCount));
+        List<List<ColdCheck>> batches = new ArrayList<>();
         for (int start = 0; start < checkCount; start += batchSize) {
-            var batch = new Batch(
-                    idleWorkers.pop(), new ArrayList<>(taken.subList(start, Math.min(checkCount, start + batchSize))));
-            if (batch.hasLookups) {
-                lookupBatchCount++;
-            } else {
-                operationBatches.add(batch);
-            }
-            startBatch.accept(batch);
+            batches.add(new ArrayList<>(taken.subList(start, Math.min(checkCount, start + batchSize))));
         }
+        return batches;
+    }
+
+    private Batch createBatch(List<ColdCheck> checks) {
+        var batch = new Batch(idleWorkers.pop(), checks);
+        if (batch.hasLookups) {
+            lookupBatchCount++;
+        } else {
+            operationBatches.add(batch);
+        }
+        return batch;
     }
 
     void finishBatch(Batch batch) {
