@@ -143,3 +143,35 @@ A scratch build removed one mechanism at a time.
 | `ApprovalTraffic` | Accepted, but wider than needed: after one unanswered rotation, it excuses every refusal for a rotated key until the run ends. It excuses no acceptance. |
 | `HoldTraffic` | A listing may get `not_found` only if it was sent before the openings had ended. |
 | `PagePacerTest` | It follows the new minimum interval. |
+
+## The changes after 00e4098e
+
+A model that had written none of them read each change of an existing test, simulator check and scenario. Three lost strictness:
+
+| Test | Finding | Change |
+|---|---|---|
+| `DebitReservationTest`: the long pause, and the lowered overdraft limit | **Weaker.** Two expected failures that required a refusal became tests that require the wait. The debit is still admitted, so the known issues had not ended. | Both expected failures are back, beside the new tests. |
+| `LostLedgerBacklogTest.fxTransferThatNoLedgerClearsReservesNoFunds` | No probe refuses its transfer any more, so the remaining expected failure had no control. | `fxTransferThatNoLedgerClearsReservesNoFundsOfASaturatedAccount` |
+| `SequencerReplacementTest.waitUntilChanged` | **Narrower.** It no longer crashes voters between a follower's commit of the last step and the leader's. By its author's account, two crashes then leave the leader's group of four without a majority, although a node already reports five voters. Without a fault, that interval is half a round trip. | None: the change has not ended then, and the deadline of 1 s is the same. No test covers that interval. |
+
+The others:
+
+| Test | Finding |
+|---|---|
+| `LostLedgerBacklogTest`, the other cases | As strict: an unfunded transfer must get `insufficient_funds` in place of `overloaded`, and each required commit stays. |
+| `WaitProbeTest`, `WideBoundsTest` | The same amounts, on accounts with a stalled operation. The assertions about other accounts went with the strict predictor. |
+| `DebitReservationTest.deferredRepeatDoesNotReleaseItsAdmittedOriginal` | Its assertions are unchanged. It passes because nothing is deferred any more. |
+| The expected failures that ended in `MemberAdminTest`, `QuoteRejectionTest`, `EvictionTest`, `FencedLogTest`, `SaturatedExpiryTest` and `StalledRecoveryTest` | They keep their setups and assertions. |
+| `ClaimDigestsTest.copyDoesNotInheritAWrongDigest` | It now marks the inherited files itself. `UncertifiedIdStateTest.rebuiltReplicaDerivesItsOwnDigests` requires that a snapshot's installation does so. |
+| `SlowLookupTest`, `RetryFloodTest` | As strict. An empty page cache restores the cold checks that they delay or count, and the limits are the same. `CachedRetryTest` covers cached retries. |
+| `MigrationTest.migratedReplicaOfAnotherLogDoesNotFollowThisOne` | It requires what the manual states: the replica keeps its files and answers nothing. The order after its rebuild is still compared. |
+| `Supervisor`, `SupervisorTest` | Stricter: a disk of an abandoned log excuses one cause, once, and not after a snapshot. |
+| `ClusterGenerator`, `Outage` | More faults and no new excuse. The seeds of `LEDGER_LOST` draw other values. |
+| `SimulatedDisk` | An eviction now makes the whole file miss the page cache, which is more than a kernel does. |
+| `HoldExecutionTest` | Stricter. The stored graph's check is skipped only after the evicted operations have changed, and that mode took no checkpoint before. |
+| `RestoreCommandTest.unknownPrincipalIsNamedWithoutAdviceToRetry` | The same assertions, on an acknowledgement of cluster version 4. A new case requires the complete restore. |
+| `AdmissionControlTest.repeatedIdsRaiseTheCostOfTheirPrincipalsOperations` | The same limit, for repeats that are 2 s old. Recent ones no longer raise the cost, which a new case requires. |
+| `InitCommandTest` | The older cases keep their assertions. The new one has exact counts, which followed the planner. |
+| `ScratchTrafficTest`, `LedgerMonitorTest`, `DataDirectoryTest` | Stricter; every role is still replayed. |
+| `TokenHeapTest` | The same 8 ancestors and limit, although a token can now have 128. They are stored as the bytes that the limit counts. |
+| `JvmOptionsTest`, `TokenTableTest`, `StaleCopyTest`, `StalledLedgerTest`, and the fixtures and fakes | Extracted setups and new parameters keep their values. |

@@ -15,6 +15,7 @@ import com.hexmoor.protocol.model.ResultCode;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -81,6 +82,13 @@ class DebitReservationTest {
     }
 
     @Test
+    @ExpectedFailure(PROMISE)
+    void reservationOutlastsALongPauseOfTheLog() {
+        submitDebitsDuringPause(1300);
+        requireOneRefusal();
+    }
+
+    @Test
     void debitThatOutlastsItsReservationStopsNothing() {
         submitDebitsDuringPause(1300);
         requireOneWaitingDebit();
@@ -97,7 +105,19 @@ class DebitReservationTest {
     }
 
     @Test
+    @ExpectedFailure(PROMISE)
+    void debitIsRefusedBehindAnUpdateThatRemovesItsOverdraftLimit() {
+        submitDebitBehindLimitUpdate();
+        requireOneRefusal();
+    }
+
+    @Test
     void debitBehindAnUpdateThatRemovesItsOverdraftLimitStopsNothing() {
+        submitDebitBehindLimitUpdate();
+        requireOneWaitingDebit();
+    }
+
+    private void submitDebitBehindLimitUpdate() {
         submitFrame(ClusterGenerator.ADMIN_TOKEN, recordResult(createLimitUpdate(FUNDS)));
         submitFrame(ClusterGenerator.ADMIN_TOKEN, recordResult(createDebit(PAYER)));
         scheduler.runFor(3 * SECOND);
@@ -105,7 +125,6 @@ class DebitReservationTest {
         payerCodes.clear();
 
         submitFrame(ClusterGenerator.ADMIN_TOKEN, recordResult(createLimitUpdate(0)), recordResult(createDebit(PAYER)));
-        requireOneWaitingDebit();
     }
 
     private AccountUpdate createLimitUpdate(long overdraftLimit) {

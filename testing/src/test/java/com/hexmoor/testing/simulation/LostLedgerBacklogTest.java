@@ -259,6 +259,16 @@ class LostLedgerBacklogTest {
     @Test
     @ExpectedFailure(INDEPENDENCE_PROMISE)
     void refusedFxTransferDoesNotReserveTheFundsOfASaturatedAccount() {
+        checkDebitAfterRefusedExchange(5);
+    }
+
+    @Test
+    void fxTransferThatNoLedgerClearsReservesNoFundsOfASaturatedAccount() {
+        checkDebitAfterRefusedExchange(11);
+    }
+
+    /** The customer has 10 USD and no GBP that are decided, and a stalled credit on both ledgers. */
+    private void checkDebitAfterRefusedExchange(long usdAmount) {
         openCustomers("USD", 1);
         openCustomers("GBP", 1);
         loseLedger();
@@ -272,8 +282,8 @@ class LostLedgerBacklogTest {
                 2,
                 Transfer.of(
                         createId(),
-                        new Leg("USD", FIRST_CUSTOMER, -5),
-                        new Leg("USD", MAKER, 5),
+                        new Leg("USD", FIRST_CUSTOMER, -usdAmount),
+                        new Leg("USD", MAKER, usdAmount),
                         new Leg("GBP", FIRST_CUSTOMER, -1),
                         new Leg("GBP", MAKER, 1)),
                 Transfer.of(createId(), "USD", FIRST_CUSTOMER, MAKER, 10));
