@@ -20,6 +20,7 @@ public final class ChunkStamps {
     private final NodeRuntime runtime;
     private final GroupClock clock;
     private final List<? extends PeerClock> peerClocks;
+    private final GatewayClockReader gatewayClocks;
 
     /** Whether no peer has another clock than this node's, so that a round proves no more than any stamp. */
     private final boolean isSingleHost;
@@ -29,10 +30,15 @@ public final class ChunkStamps {
 
     private long confirmedEpochMillis = GroupClock.UNKNOWN_TIME;
 
-    public ChunkStamps(NodeRuntime runtime, GroupClock clock, List<? extends PeerClock> peerClocks) {
+    public ChunkStamps(
+            NodeRuntime runtime,
+            GroupClock clock,
+            List<? extends PeerClock> peerClocks,
+            GatewayClockReader gatewayClocks) {
         this.runtime = runtime;
         this.clock = clock;
         this.peerClocks = peerClocks;
+        this.gatewayClocks = gatewayClocks;
         isSingleHost = runtime.getCluster().findNodes(Role.SEQUENCER).stream()
                 .allMatch(node -> node.host().equals(runtime.getSelf().host()));
     }
@@ -62,7 +68,7 @@ public final class ChunkStamps {
         // A stamp from another region is half a round trip old at best, so that alone would leave no margin for
         // queueing.
         long toleranceMillis = GroupClock.ROUNDING_ERROR_MILLIS + 3 * roundTripNanos / 4_000_000;
-        StampOffset offset = getOffset(gateway);
+        StampOffset offset = offsets.computeIfAbsent(gateway, _ -> new StampOffset());
         long correctedMillis = offset.correctStamp(stampMillis);
         if (correctedMillis >= groupMillis - toleranceMillis && correctedMillis <= groupMillis + toleranceMillis) {
             offset.discardSamples();
@@ -76,11 +82,14 @@ public final class ChunkStamps {
 
     /** Reports that a round which started after the arrival of such a chunk has confirmed roundEpochMillis. */
     public void recordRound(int gateway, long stampMillis, long roundEpochMillis) {
-        getOffset(gateway).addSample(stampMillis, roundEpochMillis);
-    }
-
-    private StampOffset getOffset(int gateway) {
-        return offsets.computeIfAbsent(gateway, _ -> new StampOffset());
+        StampOffset offset = offsets.get(gateway);
+        if (offset == null) {
+            return;
+        }
+        offset.addSample(stampMillis, roundEpochMillis);
+        if (offset.needsReading()) {
+            gatewayClocks.requestTime(gateway, epochMillis -> offset.addReading(epochMillis, roundEpochMillis));
+        }
     }
 
     /** Forgets the confirmed time, because the group's time may step back. */

@@ -223,7 +223,7 @@ public final class GroupClock {
     public long getEpochMillis() {
         long nowMillis = getMonotonicMillis();
         updateOffset(nowMillis);
-        return groupOffset == UNKNOWN_OFFSET ? runtime.getEpochMillis() : nowMillis + groupOffset;
+        return groupOffset == UNKNOWN_OFFSET ? runtime.getEpochMillis() : nowMillis + capGroupOffset(nowMillis);
     }
 
     /**
@@ -349,6 +349,46 @@ public final class GroupClock {
         }
         majorityStepMillis = findMajorityStepMillis(nowMillis);
         isDisputed |= majorityStepMillis != 0;
+    }
+
+    /**
+     * Returns groupOffset, or less if a peer's upper bound contradicts it. After a jump of the monotonic clock, groupOffset falls only
+     * to a majority's upper bound, which exceeds the time by the delay of the slowest request in that majority.
+     */
+    private long capGroupOffset(long nowMillis) {
+        long peerOffset = groupOffset;
+        for (PeerClock clock : peerClocks) {
+            if (clock.getUpperOffset(nowMillis) <= groupOffset - ROUNDING_ERROR_MILLIS) {
+                peerOffset = Math.min(peerOffset, clock.lowerOffset);
+            }
+        }
+        return peerOffset == groupOffset
+                ? groupOffset
+                : Math.min(groupOffset, raiseToLiveClocks(peerOffset, nowMillis));
+    }
+
+    /**
+     * Raises peerOffset, which may be a slow clock's, to the lower bound of most sequencers, and to that of half of the clocks that
+     * are not silent. As in {@link #sortBounds}, a witness far below peerOffset has no vote.
+     */
+    private long raiseToLiveClocks(long peerOffset, long nowMillis) {
+        lowerBounds[0] = ownClock.getOffset();
+        int clockCount = 1;
+        for (PeerClock clock : peerClocks) {
+            if (!clock.isSilent(nowMillis)) {
+                lowerBounds[clockCount++] = clock.lowerOffset;
+            }
+        }
+        for (WitnessClock clock : witnesses.getClocks()) {
+            if (clock.getSilenceMillis(nowMillis) <= SAMPLE_LIFETIME_MILLIS
+                    && clock.getUpperOffset(nowMillis) >= peerOffset - MIN_DISPUTE_MILLIS) {
+                lowerBounds[clockCount++] = clock.getLowerOffset(nowMillis);
+            }
+        }
+        Arrays.sort(lowerBounds, 0, clockCount);
+        long sequencerOffset = findMedian(
+                ownClock.getOffset(), clock -> clock.isSilent(nowMillis) ? UNKNOWN_OFFSET : clock.lowerOffset);
+        return Math.max(peerOffset, Math.max(sequencerOffset, lowerBounds[clockCount / 2]));
     }
 
     /** A large step is a correction if it ends at steady witnesses that make a majority with this node's clock. */

@@ -9,6 +9,7 @@ import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.runtime.NodeRuntime;
 import com.hexmoor.server.sequencer.clock.ChunkStamps;
 import com.hexmoor.server.sequencer.clock.ClockRounds;
+import com.hexmoor.server.sequencer.clock.GatewayClockReader;
 import com.hexmoor.server.sequencer.clock.GroupClock;
 import com.hexmoor.server.sequencer.log.DiskSpace;
 import com.hexmoor.server.sequencer.log.LogEntry;
@@ -67,6 +68,7 @@ public final class Raft {
     private final BackgroundQueue readQueue;
     private final SegmentRepair repair;
     private final ClockRounds clockRounds;
+    private final GatewayClockReader gatewayClocks;
 
     /** One for each other voter. */
     private final List<PeerClockReader> peerClocks = new ArrayList<>();
@@ -92,6 +94,7 @@ public final class Raft {
         readQueue = runtime.createBackgroundQueue("log-read");
         repair = new SegmentRepair(state, readQueue);
         clockRounds = new ClockRounds(state.clock);
+        gatewayClocks = new GatewayClockReader(runtime);
         updatePeerClocks();
         state.commitThrough(log.getRecoveredCommitIndex());
         registerMetrics(runtime);
@@ -115,12 +118,13 @@ public final class Raft {
     }
 
     public ChunkStamps createChunkStamps() {
-        return new ChunkStamps(state.runtime, state.clock, otherZoneClocks);
+        return new ChunkStamps(state.runtime, state.clock, otherZoneClocks, gatewayClocks);
     }
 
     /** Handles a reply to FETCH_CLOCK. */
     public void onClock(Link link, long epochMillis) {
         state.clock.onWitnessReply(link, epochMillis);
+        gatewayClocks.onReply(link, epochMillis);
     }
 
     public boolean isLeader() {
