@@ -370,7 +370,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [multiplied-repair-rotations](multiplied-repair-rotations.md) | A ledger waited 67 s for outcomes that another healthy ledger had |
 | [past-time-with-a-lost-ledger](past-time-with-a-lost-ledger.md) | A read at a past time needed every ledger |
 | [refused-fx-transfer-reserves-funds](refused-fx-transfer-reserves-funds.md) | A refused FX transfer reserves the funds of a later debit |
-| [reservation-ends-before-execution](reservation-ends-before-execution.md) | A reservation ends before its debit is executed (open) |
+| [reservation-ends-before-execution](reservation-ends-before-execution.md) | A reservation ends before its debit is executed |
 | [snapshots-after-a-lost-ledger](snapshots-after-a-lost-ledger.md) | Healthy ledgers deleted the snapshots that a restore needed |
 | [stalled-capture-blocks-pages](stalled-capture-blocks-pages.md) | A waiting query blocked all account pages from checkpoints |
 | [stalled-reads-cancel-others](stalled-reads-cancel-others.md) | One ledger's stalled reads cancelled another's |
@@ -556,7 +556,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [emptied-replicas-wait-for-restarted-sequencers](emptied-replicas-wait-for-restarted-sequencers.md) | Emptied replicas and restarted sequencers wait for each other |
 | [empty-ledger-in-an-old-archive](empty-ledger-in-an-old-archive.md) | An old archive with a new, empty ledger could not be restored |
 | [event-readers-on-a-cut-off-gateway](event-readers-on-a-cut-off-gateway.md) | Event readers stayed on a gateway that was cut off |
-| [evicted-token-is-revoked-in-part](evicted-token-is-revoked-in-part.md) | Revoking an evicted token leaves its deep descendants (open) |
+| [evicted-token-is-revoked-in-part](evicted-token-is-revoked-in-part.md) | Revoking an evicted token leaves its deep descendants |
 | [expired-tokens-kept-paying](expired-tokens-kept-paying.md) | An expired token kept paying when many expired together |
 | [expiries-halted-a-ledger](expiries-halted-a-ledger.md) | Expiries halted a healthy ledger |
 | [fence-ended-with-its-objects](fence-ended-with-its-objects.md) | A fence ended with the old cluster's objects |
@@ -573,14 +573,14 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [leader-ignored-a-step-of-all-other-clocks](leader-ignored-a-step-of-all-other-clocks.md) | The leader ignored a step of all other clocks |
 | [leaked-member-admin-token](leaked-member-admin-token.md) | A leaked member_admin token outlived its revocation |
 | [long-ledger-codes-filled-the-heap](long-ledger-codes-filled-the-heap.md) | One request with long ledger codes stopped a gateway |
-| [lost-ledger-slows-other-expiries](lost-ledger-slows-other-expiries.md) | A lost ledger slows the expiry of holds that avoid it (open) |
+| [lost-ledger-slows-other-expiries](lost-ledger-slows-other-expiries.md) | A lost ledger slows the expiry of holds that avoid it |
 | [lost-proposal-shortened-a-restore](lost-proposal-shortened-a-restore.md) | A lost object of a proposal shortened a restore silently |
 | [lost-tails-of-an-old-archive](lost-tails-of-an-old-archive.md) | Lost tails of an old archive shortened a restore silently |
 | [many-principals-filled-the-heap](many-principals-filled-the-heap.md) | Many principals exhausted the ledger nodes' heap |
 | [marks-below-their-replies](marks-below-their-replies.md) | Marks, cursors and monotonic positions were below their replies |
 | [member-import-opens-part-of-a-file](member-import-opens-part-of-a-file.md) | A member's refused import opens accounts |
 | [new-link-hid-a-slow-gateway](new-link-hid-a-slow-gateway.md) | A new link made a slow gateway look fast |
-| [new-principal-blocks-a-take-over](new-principal-blocks-a-take-over.md) | A new principal's transfer ends a take-over early (open) |
+| [new-principal-blocks-a-take-over](new-principal-blocks-a-take-over.md) | A new principal's transfer ends a take-over early |
 | [nginx-resends-delete](nginx-resends-delete.md) | The supplied nginx configuration resends DELETE |
 | [oversized-headers-reset-the-connection](oversized-headers-reset-the-connection.md) | Oversized headers made nginx fail every member's requests |
 | [pauses-lowered-a-dead-peers-clock](pauses-lowered-a-dead-peers-clock.md) | Two slow clocks and an earlier pause let a hold post after its deadline |
@@ -606,7 +606,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [restore-runbook](restore-runbook.md) | Following the restore runbook paid twice, lost a post and undid controls |
 | [restore-skipped-a-used-cluster](restore-skipped-a-used-cluster.md) | `restore` skipped a cluster whose payments were only proposed |
 | [restored-rehearsal](restored-rehearsal.md) | A restore of a rehearsal was no longer marked as one |
-| [retry-code-depends-on-the-approval](retry-code-depends-on-the-approval.md) | A retry's rejection code depends on the kind of its approval (open) |
+| [retry-code-depends-on-the-approval](retry-code-depends-on-the-approval.md) | A retry's rejection code depends on the kind of its approval |
 | [returned-node-deleted-the-last-copy](returned-node-deleted-the-last-copy.md) | A returned node deleted the last copy of a ledger |
 | [returning-gateway-stops-another](returning-gateway-stops-another.md) | A returning gateway puts a healthy gateway out of service |
 | [returning-slot-gave-a-site-a-majority](returning-slot-gave-a-site-a-majority.md) | A returning slot gave one site a majority of the sequencers |

@@ -26,3 +26,20 @@ batch. In a cold start on an overloaded machine, about 30% of the batches needed
 | The same test, one batch later | A round kept the time of its request, although its reply had lowered the group's time | The reply caps it |
 | `SequencerSimulationTest`: a sequencer never became ready | It fetched a redundant segment at the end of a gap that no peer could fill, dropped it, and fetched it again | That segment stays |
 | `AbsentCopyHeapTest`: no snapshot was installed | A slow disk left over 30 s between two requests, so the source ended the session | Keep-alives while the disk makes progress |
+
+## Clocks that are not synchronized
+
+On a cluster of virtual machines the wall clocks differed from one of them by up to 47 ms. The leader sent 370 more packets a second to each follower of another zone than to the one in its own,
+at 480 batches a second, so about three quarters of the batches needed a round. Synchronizing the clocks changed the p50 at 200,000/s from 44 to 28 ms in consecutive runs, but the hosts' noise
+is about half of that difference; the round itself takes 2 to 3 ms.
+
+| Option | Verdict |
+|---|---|
+| The gateway stamps with the leader's time | Rejected: the stamp would follow a jump of the leader. |
+| The replies to appends serve as rounds | Rejected by calculation: their time is about 4 ms old, which is the tolerance. |
+| The leader reads each gateway's clock by round trips | The safe bound is a round trip behind, which again is the tolerance. |
+| **The leader subtracts each gateway's offset from the times that rounds have confirmed (chosen)** | No new message. The rounds fell to about 27 a second, at 197 batches. |
+
+A gateway is measured again after 32 of its stamps have disagreed in succession. Without "in succession", only late chunks would be sampled, and a right clock would get a wrong offset.
+The corrected stamp is just another clock, so the earlier argument holds: it confirms only a time that the group's clock agrees with. `SequencerClockTest` covers a jump, a suspension and a slew of the leader
+after the measurement, and a slew during it.
