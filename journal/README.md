@@ -19,6 +19,9 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [stalled-ledgers](stalled-ledgers.md) | Containing a ledger that has no running copy |
 | [waiting-operations](waiting-operations.md) | Repeats and updates that wait, and their memory |
 | [waiting-work-overflow](waiting-work-overflow.md) | Evicting waiting operations to disk, and the steps that remain |
+| [checkpoints-with-evicted-operations](checkpoints-with-evicted-operations.md) | Checkpoints while operations are evicted |
+| [retries-outside-the-graph](retries-outside-the-graph.md) | Retries outside the dependency graph |
+| [strict-probes-deleted](strict-probes-deleted.md) | Strict probes are deleted |
 
 ## Sequencer
 
@@ -39,6 +42,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [leader-failover](leader-failover.md) | Shortening a failover under load |
 | [automatic-repair](automatic-repair.md) | Spares, sites and the repair controller |
 | [replicated-layout](replicated-layout.md) | Changing the layout of a running cluster |
+| [batch-interval](batch-interval.md) | The batch interval follows the commit |
 
 ## Relays
 
@@ -48,6 +52,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [flat-evaluator](flat-evaluator.md) | The root's graph in flat arrays, and the separate gains of ranges, filtering and ticks |
 | [relay-topology](relay-topology.md) | A mesh, a star or a tree; its leaves were replaced by relay-sharding |
 | [relay-cost](relay-cost.md) | The root relay's time per transfer; its evaluator was replaced by relay-sharding |
+| [relay-rounds](relay-rounds.md) | Batches as a relay's clock |
+| [slowest-participant](slowest-participant.md) | Hiding slow copies and slow sequencers |
 
 ## Storage and recovery
 
@@ -73,6 +79,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [backfill](backfill.md) | Keeping local copies of archived files through a snapshot |
 | [s3-client](s3-client.md) | Refused conditional writes, and the client read against its documentation |
 | [restore](restore.md) | Restoring a cluster from its archive |
+| [disk-writes](disk-writes.md) | The closed loop on one disk |
+| [repair-feedback](repair-feedback.md) | A lagging copy's repair slowed the others |
 
 ## Gateways and clients
 
@@ -104,6 +112,9 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [host-layout](host-layout.md) | Choosing a layout from a list of machines |
 | [cluster-latency](cluster-latency.md) | Throughput and latency on real machines |
 | [shared-disk](shared-disk.md) | Latency on one machine |
+| [cold-start-on-two-cores](cold-start-on-two-cores.md) | Cold starts on two cores |
+| [full-size-time](full-size-time.md) | Where the time goes on 120 machines |
+| [threads-on-two-cores](threads-on-two-cores.md) | One thread on a machine with two cores |
 
 ## Testing and measurement
 
@@ -122,6 +133,7 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [thousand-machines](thousand-machines.md) | 300 ledgers on 1,000 machines |
 | [figures-1.0.0](figures-1.0.0.md) | The figures of the first release |
 | [figures-2.0.0](figures-2.0.0.md) | The figures before release 3.0.0 |
+| [paused-leader-gap](paused-leader-gap.md) | A paused leader's gap of 264 ms |
 
 ## Safety invariants and structure
 
@@ -636,6 +648,20 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [upgraded-ledger-cannot-rebuild](upgraded-ledger-cannot-rebuild.md) | An upgraded ledger that has lost every disk does not rebuild |
 | [wide-request-filled-the-heap](wide-request-filled-the-heap.md) | One request of wide transfers exhausted a gateway's heap |
 | [wide-scopes-slowed-the-gateway](wide-scopes-slowed-the-gateway.md) | A token with many ranges cost five times the CPU |
+| [delayed-chunks-as-a-slow-clock](delayed-chunks-as-a-slow-clock.md) | Delayed chunks were measured as a slow clock |
+| [delayed-witness-after-a-jump](delayed-witness-after-a-jump.md) | A delayed witness left batch time ahead after a jump |
+| [needless-handovers](needless-handovers.md) | Healthy leaders handed over under load |
+| [needless-shadows](needless-shadows.md) | Shadows started while the cluster did |
+| [one-thread-took-all-archive-lookups](one-thread-took-all-archive-lookups.md) | One thread took all waiting archive lookups |
+| [principal-after-the-last-manifest](principal-after-the-last-manifest.md) | A restore ended before a new principal's operation |
+| [rejected-retries-waited-for-lookups](rejected-retries-waited-for-lookups.md) | Retries of rejected approved transfers waited for lookups (open in part) |
+| [resends-filled-the-admission-window](resends-filled-the-admission-window.md) | A client's resends filled the admission window |
+| [resolution-of-a-subset](resolution-of-a-subset.md) | The engine accepts a post of a balanced subset of a hold's legs (open) |
+| [restart-after-a-fence](restart-after-a-fence.md) | A fenced cluster that restarted never uploaded its last records |
+| [restore-during-a-store-change](restore-during-a-store-change.md) | A restore failed from both stores during a change of `archive_url` |
+| [restore-from-another-network-namespace](restore-from-another-network-namespace.md) | A restore could fence a running cluster of another network namespace |
+| [stale-standbys-outvoted-the-last-replica](stale-standbys-outvoted-the-last-replica.md) | Stale standbys outvoted the last replica |
+| [token-ids-of-two-restores](token-ids-of-two-restores.md) | Two restores of one source assigned the same token ids |
 
 ### Checkers, leads and costs
 
