@@ -37,5 +37,5 @@ They had 101% in the 10 s from the return. The live heap grew by 0.7%, and the c
 
 ## Limits
 
-- No checkpoint starts while a resolution waits for an evicted hold, or while every pass finds a change, as when the lost ledger has just returned.
+- No checkpoint starts while a resolution in the heap waits for an evicted hold, or while every pass finds a change, as when the lost ledger has just returned.
 - Each checkpoint copies all batches, a batch in each step of the node thread. A restart writes them and reads their records on that thread.

@@ -71,7 +71,7 @@ return: 39.5% in the first 10 s, a gap of 3.3 s, and 30.4% in the 10 s from the 
 
 - Each time that the graph fills, the input pauses for 200 ms to 1 s. The files are read and written on the node thread, and the time for a budget of gigabytes is not measured.
 - Positions and late outcomes stay in the heap, so the input still stops at the budget divided by 28 bytes: 300,000 operations with the smallest.
-- An operation that waits for the archive, for its id check, prevents the eviction. So does a resolution whose hold is undecided on that replica.
+- An operation that waits for the archive, for its id check, prevents the eviction. A [resolution that waits for its hold](evicted-resolutions.md) no longer does.
 - A pass rewrites every batch, even one without a change.
 
 ## Plan
@@ -85,6 +85,6 @@ return: 39.5% in the first 10 s, a gap of 3.3 s, and 30.4% in the 10 s from the 
 
    The second is smaller. With either, the restorable position still needs the lost ledger's last records, which only the log has.
 2. Move the files' I/O off the node thread, and the positions to disk. Reservations and probes can go only after that.
-3. Evict operations that wait for their id check or their hold.
+3. Evict operations that wait for their id check.
 
 Sums past 2^63 (`WideBoundsTest`) have a cause of their own. A queue and a checkpoint store committed sums modulo 2^64, so a rescan cannot tell +1 from 1 - 2^64. Both need wider sums.

@@ -212,9 +212,9 @@ public final class AccountQueue extends Bounds {
         return decidedRead;
     }
 
-    /** Has the next drain settle the leg of resolution, whose hold had no entry here. */
-    public void settleResolution(HoldChange resolution, boolean isOpen) {
-        getOrCreateHolds().getWaitingResolutions().onHoldDecided(resolution.computePartHash(account), isOpen);
+    /** Has the next drain settle the resolution's leg with partHash, whose hold had no entry here. */
+    public void settleResolution(long partHash, boolean isOpen) {
+        getOrCreateHolds().getWaitingResolutions().onHoldDecided(partHash, isOpen);
         pool.markDirty(this);
     }
 

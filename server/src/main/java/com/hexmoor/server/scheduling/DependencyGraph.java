@@ -121,16 +121,11 @@ public final class DependencyGraph {
         return byteCount;
     }
 
-    /** Returns false if an operation waits for its id check or for its hold. Those are reported only once, and so must find it in memory. */
+    /** Returns false if an operation waits for its id check. That is reported only once, and so must find it in memory. */
     public boolean isEvictable() {
         for (Decision decision = getOldest(); decision != null; decision = getNewer(decision)) {
             if (decision.pendingIdRank >= 0) {
                 return false;
-            }
-            for (Entry entry = decision.firstEntry; entry != null; entry = entry.nextInDecision) {
-                if (entry.awaitsHold()) {
-                    return false;
-                }
             }
         }
         return true;

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ public final class EvictedOperations {
     public interface Store extends TermsStore {
         /** Adds committedAmount to account, and passes the arguments to {@link AccountQueue#replaceEvicted} if it has a queue. */
         void updateEvicted(long account, EvictedSums sums, long committedAmount, long committedReservedChange);
+
+        /** Returns whether the hold at holdPosition has committed with partHash for account, and no resolution has ended that part. */
+        boolean isHoldOpen(long account, long holdPosition, long partHash);
     }
 
     /** The most heap and operations of one batch, unless it has only one operation. */
@@ -66,6 +70,7 @@ public final class EvictedOperations {
     private final Disk disk;
     private final String directory;
     private final Store store;
+    private final LongUnaryOperator readHoldPosition;
     private final EvictedAccountFile accounts;
     private final EvictionWindow window;
     private final PassSchedule schedule = new PassSchedule();
@@ -86,8 +91,18 @@ public final class EvictedOperations {
     private long fileCount;
     private long passNumber;
 
-    /** Deletes the files in directory. recorder gets the outcomes. */
-    public EvictedOperations(NodeRuntime runtime, String directory, Store store, DependencyGraph.Listener recorder) {
+    /**
+     * Deletes the files in directory. recorder gets the outcomes.
+     *
+     * @param readHoldPosition gives the hold that the resolution at a position names, or 0 if the history has deleted that record
+     */
+    public EvictedOperations(
+            NodeRuntime runtime,
+            String directory,
+            Store store,
+            DependencyGraph.Listener recorder,
+            LongUnaryOperator readHoldPosition) {
+        this.readHoldPosition = readHoldPosition;
         this.directory = directory;
         this.store = store;
         disk = runtime.getDisk();
@@ -121,7 +136,7 @@ public final class EvictedOperations {
         return accounts.estimateGrowthBytes();
     }
 
-    /** Returns whether the files have the present state of every operation, with absolute balances, and no resolution waits for one. */
+    /** Returns whether the files have the present state of every operation, with absolute balances, and no resolution in the replica's graph waits for one. */
     public boolean isSettled() {
         return !hasPassChange && waiters.isEmpty() && computeHash(Long.MAX_VALUE) == computeStoredHash();
     }
@@ -162,7 +177,7 @@ public final class EvictedOperations {
         return window.graph.findDecision(position) != null || isStored(position);
     }
 
-    /** Runs onDecided once the operation at position has been decided and has had its effects. */
+    /** Runs onDecided once the operation at position has been decided and has had its effects, unless {@link #evictGraph} runs first. */
     public void awaitOutcome(long position, Runnable onDecided) {
         waiters.add(new Waiter(position, onDecided));
     }
@@ -219,6 +234,7 @@ public final class EvictedOperations {
             }
         }
         graph.removeAllOperations();
+        waiters.clear();
     }
 
     /**
@@ -329,11 +345,31 @@ public final class EvictedOperations {
                         ? requireNonNull(precedingByAccount.get(account))
                         : readAccount(account));
         loadedBatch = batch;
+        settleLoadedResolutions();
         int[] outcomes = batch.storedOutcomes;
         for (int index = 0; outcomes != null && index < outcomes.length; index++) {
             if (outcomes[index] != Outcome.UNDECIDED) {
                 window.graph.addOutcome(
                         requireNonNull(window.graph.findDecision(batch.positions[index])), outcomes[index]);
+            }
+        }
+    }
+
+    /** Settles the window's resolutions whose holds were decided in an earlier batch. No other batch is decided while this one is loaded. */
+    private void settleLoadedResolutions() {
+        for (QueueTracker tracker : window.graph.pool.trackers) {
+            AccountQueue queue = tracker.queue;
+            for (Entry entry = queue.sentinel.next; !entry.isSentinel(); entry = entry.next) {
+                if (!entry.awaitsHold()) {
+                    continue;
+                }
+                // A resolution that is certain to be rejected has no holdChange.
+                long holdPosition = entry.holdChange != null
+                        ? entry.holdChange.holdPosition()
+                        : readHoldPosition.applyAsLong(entry.position);
+                if (holdPosition != 0 && !isUndecided(holdPosition)) {
+                    queue.settleResolution(entry.maximum, store.isHoldOpen(queue.account, holdPosition, entry.maximum));
+                }
             }
         }
     }

@@ -2,6 +2,7 @@ package com.hexmoor.server.ledger.engine;
 
 import com.hexmoor.protocol.codec.ByteReader;
 import com.hexmoor.protocol.codec.ByteWriter;
+import com.hexmoor.protocol.codec.Operation;
 import com.hexmoor.protocol.codec.Outcome;
 import com.hexmoor.server.ledger.accounts.AccountTable;
 import com.hexmoor.server.ledger.accounts.AccountVisitor;
@@ -124,6 +125,18 @@ public final class EngineCheckpoints {
         }
         recorder.unverifiedOutcomes.addOutcome(position, record.outcome);
         return Outcome.UNDECIDED;
+    }
+
+    /** Returns the position of the hold that the resolution at position names, or 0 if the record is deleted and peers have its outcome. */
+    long readHoldPosition(long position) {
+        if (position <= history.getLocalPosition()) {
+            return 0;
+        }
+        var record = new HistoryRecord();
+        var resolution = new Operation();
+        history.read(position, record);
+        record.decodeOperation(resolution);
+        return resolution.holdPosition;
     }
 
     private static ByteReader skipToGraph(ByteReader in) {

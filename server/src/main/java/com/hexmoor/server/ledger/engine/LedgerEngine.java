@@ -413,7 +413,8 @@ public final class LedgerEngine {
 
     private EvictedOperations getOrCreateEvicted(String directory) {
         if (accounts.queues.evicted == null) {
-            accounts.queues.evicted = new EvictedOperations(runtime, directory, accounts, recorder);
+            accounts.queues.evicted =
+                    new EvictedOperations(runtime, directory, accounts, recorder, checkpoints::readHoldPosition);
         }
         return accounts.queues.evicted;
     }

@@ -419,6 +419,9 @@ class HoldExecutionTest {
                         storedGraph = null;
                         engine.tryEvictUndecided(
                                 "evicted", new EvictedOperations.BatchLimits(1 << 20, random.nextInt(1, 20)));
+                        assertThat(engine.getEvictableCount())
+                                .as("operations left by an eviction")
+                                .isZero();
                     }
 
                     for (int round = random.nextInt(-2, 3); round > 0; round--) {

@@ -325,11 +325,16 @@ public final class Accounts extends Padded implements QueuePool.Owner, PendingSu
     /** Settles the leg of resolution, if it still waits, once its evicted hold is decided. */
     private void settleResolution(long account, HoldChange resolution) {
         AccountQueue queue = sums.findQueue(getTag(account, table.find(account)));
-        HoldChange stored = openHolds.findChange(account, resolution.holdPosition());
         if (queue != null) {
-            queue.settleResolution(
-                    resolution, stored != null && stored.computeHash(account) == -resolution.computeHash(account));
+            long partHash = resolution.computePartHash(account);
+            queue.settleResolution(partHash, isHoldOpen(account, resolution.holdPosition(), partHash));
         }
+    }
+
+    @Override
+    public boolean isHoldOpen(long account, long holdPosition, long partHash) {
+        HoldChange stored = openHolds.findChange(account, holdPosition);
+        return stored != null && stored.computeHash(account) == partHash;
     }
 
     private long evaluateRule(PlanChecks checks, int check) {
