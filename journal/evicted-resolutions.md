@@ -20,4 +20,4 @@ A resolution that is certain to be rejected no longer stores its hold's position
 ## Tests
 
 `HoldExecutionTest.everyTimeOfEvictionGivesTheSerialResults` ignored refused evictions. It now requires each to succeed, which fails in 565 of 600 logs on the earlier code.
-`ForgottenOutcomesTest.postOfAForgottenHoldDoesNotPreventAnEviction` scripts the crash. On real processes, USD committed 2 s after the restart (one run); it had committed nothing for 60 s.
+`EvictionTest.postOfAForgottenHoldIsEvicted` scripts the crash; a first version with a slow disk passed on the earlier code too. On real processes, USD committed 2 s after the restart (one run); it had committed nothing for 60 s.

@@ -2,14 +2,19 @@ package com.hexmoor.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.hexmoor.protocol.frame.Reply;
+import com.hexmoor.protocol.frame.Request;
+import com.hexmoor.protocol.frame.ResolutionItem;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
 import com.hexmoor.protocol.model.Transfer;
 import com.hexmoor.protocol.model.TransferId;
+import com.hexmoor.server.NodeFactory;
 import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -183,6 +188,40 @@ class EvictionTest {
         cluster.restartMachine(replica, _ -> {});
         requireRecovery(waitingCalls);
         assertThat(countEvents("replica_rebuilding")).containsOnly(0);
+    }
+
+    /** Every node crashes before USD has synced the outcomes, so the replayed post waits for its hold. */
+    @Test
+    void postOfAForgottenHoldIsEvicted() {
+        listCopies(EUR).forEach(SimulatedMachine::resume);
+        cluster.runFor(10);
+        var client = new BlockingClient(cluster.context, ClusterGenerator.ADMIN_TOKEN);
+        // An idle replica starts a sync at its next operation, and that sync must not include the hold.
+        client.submitOperation(createExchange("EUR", MAKER + 1));
+        long holdId = nextId;
+        Instant until = Instant.ofEpochMilli(cluster.context.getClockCheck().getTrueEpochMillis())
+                .plusSeconds(3600);
+        long position = client.submitOperation(((Transfer) createExchange("EUR", MAKER + 1)).withHold(until, null))
+                .position();
+        client.sendRequest(new Request.ResolveHolds(List.of(new ResolutionItem(0, position, 0, holdId, true, 0))));
+        submitChain();
+        cluster.started.requireFinished(Scheduler.SECOND);
+        List<SimulatedMachine> machines = cluster.context.getCluster().getMachines();
+        machines.forEach(SimulatedMachine::crash);
+        machines.stream()
+                .filter(machine -> !listCopies(EUR).contains(machine))
+                .forEach(machine -> machine.start(NodeFactory::createNode));
+        cluster.runFor(20);
+
+        assertThat(countEvents("operations_evicted")).allMatch(count -> count > 0);
+        assertThat(cluster.replicas).allMatch(replica -> countWaiting(replica) >= 3 + CHAIN_LENGTH);
+        requireNewCheckpoint();
+
+        listCopies(EUR).forEach(machine -> machine.start(NodeFactory::createNode));
+        cluster.waitUntil(
+                "no operation waits", () -> cluster.replicas.stream().allMatch(replica -> countWaiting(replica) == 0));
+        assertThat(((Reply.Holds) client.sendRequest(new Request.ListHolds(0, MAKER, 0, 1))).parts())
+                .isEmpty();
     }
 
     private List<Integer> countEvents(String name) {

@@ -3,10 +3,6 @@ package com.hexmoor.testing.simulation;
 import static com.hexmoor.server.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hexmoor.protocol.frame.Reply;
-import com.hexmoor.protocol.frame.Request;
-import com.hexmoor.protocol.frame.ResolutionAnswer;
-import com.hexmoor.protocol.frame.ResolutionItem;
 import com.hexmoor.protocol.model.AccountOpening;
 import com.hexmoor.protocol.model.LedgerOperation;
 import com.hexmoor.protocol.model.Leg;
@@ -17,8 +13,6 @@ import com.hexmoor.server.cluster.Topology;
 import com.hexmoor.server.runtime.Link;
 import com.hexmoor.server.simulation.Scheduler;
 import com.hexmoor.server.simulation.SimulatedMachine;
-import com.hexmoor.server.simulation.SimulatedProcess;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,61 +35,22 @@ class ForgottenOutcomesTest {
 
     @Test
     void committedBurstDoesNotFillTheHeapAfterACrash() {
-        checkCrashAfterBurst(0, () -> {});
+        checkCrashAfterBurst(0);
     }
 
     @Test
     void burstDuringASlowSyncDoesNotFillTheHeapAfterACrash() {
         // The number of unsynced outcomes depends on when the last sync ends.
         for (long delaySeconds = 1; delaySeconds <= 3; delaySeconds++) {
-            new ForgottenOutcomesTest().checkCrashAfterBurst(delaySeconds * SECOND, () -> {});
+            new ForgottenOutcomesTest().checkCrashAfterBurst(delaySeconds * SECOND);
         }
     }
 
-    @Test
-    void postOfAForgottenHoldDoesNotPreventAnEviction() {
-        checkCrashAfterBurst(3 * SECOND, this::commitAndPostHold);
-
-        cluster.context
-                .findMachines(node -> node.ledgers().contains(1))
-                .forEach(machine -> machine.start(NodeFactory::createNode));
-        scheduler.runFor(30 * SECOND);
-
-        var reply = (Reply.Holds) new BlockingClient(cluster.context, ClusterGenerator.ADMIN_TOKEN)
-                .sendRequest(new Request.ListHolds(0, MAKER, 0, 1));
-        assertThat(reply.parts()).as("the open holds").isEmpty();
-    }
-
-    private void commitAndPostHold() {
-        var client = new BlockingClient(cluster.context, ClusterGenerator.ADMIN_TOKEN);
-        // An idle replica starts a sync at its next operation, and that sync must not include the hold.
-        assertThat(client.submitOperation(createExchange()).isCommitted()).isTrue();
-        long holdId = nextId;
-        Instant until = Instant.ofEpochMilli(SimulatedProcess.getTrueEpochMillis(scheduler))
-                .plusSeconds(3600);
-        long position =
-                client.submitOperation(createExchange().withHold(until, null)).position();
-        var reply = (Reply.Resolutions) client.sendRequest(
-                new Request.ResolveHolds(List.of(new ResolutionItem(0, position, 0, holdId, true, 0))));
-        assertThat(reply.answers())
-                .allMatch(answer -> answer instanceof ResolutionAnswer.Resolved resolved && resolved.isAsRequested());
-    }
-
-    private Transfer createExchange() {
-        return Transfer.of(
-                TransferId.of(nextId++),
-                new Leg("USD", MAKER, -1),
-                new Leg("USD", MAKER + 1, 1),
-                new Leg("EUR", MAKER + 1, -1),
-                new Leg("EUR", MAKER, 1));
-    }
-
-    private void checkCrashAfterBurst(long diskDelayNanos, Runnable beforeBurst) {
+    private void checkCrashAfterBurst(long diskDelayNanos) {
         submitAndWait(IntStream.range(0, CUSTOMER_COUNT)
                 .<LedgerOperation>mapToObj(index -> new AccountOpening("USD", FIRST_CUSTOMER + index, 0, 0))
                 .toList());
         scheduler.runFor(5 * SECOND);
-        beforeBurst.run();
         List<SimulatedMachine> copies =
                 cluster.context.findMachines(node -> node.ledgers().contains(0));
         long normalDelayNanos = copies.getFirst().getTaskDelayNanos();

@@ -16,6 +16,7 @@ import com.hexmoor.server.cluster.Layout;
 import com.hexmoor.server.cluster.LayoutChanges;
 import com.hexmoor.server.cluster.Role;
 import com.hexmoor.server.cluster.Topology;
+import com.hexmoor.server.simulation.ExpectedFailure;
 import com.hexmoor.server.simulation.SimulatedDisk;
 import com.hexmoor.server.simulation.SimulatedMachine;
 import com.hexmoor.testing.simulation.SimulatedClient.Call;
@@ -132,6 +133,22 @@ class ShadowTest {
         cluster.runFor(3);
         assertThat(cluster.findEvents(lastCopy, "shadow_started")).hasSize(2);
         assertThat(readBalance(cluster)).isEqualTo(BALANCE);
+    }
+
+    @Test
+    @ExpectedFailure("a healed cluster answers reads")
+    void shadowOfAShortHistoryNeedsNoOtherLedgerForCheckpointedTransfers() {
+        var cluster = new DamageCluster(Map.of("snapshot_min_lag_bytes", "4194304", "log_lagging_bytes", "10000000"));
+        executeOperations(
+                cluster,
+                new AccountOpening("USD", ACCOUNT, BALANCE, 0),
+                new AccountOpening("EUR", ACCOUNT, BALANCE, 0),
+                createExchange(60));
+        cluster.runFor(35);
+        cluster.context.findMachines(node -> node.ledgers().contains(1)).forEach(SimulatedMachine::crash);
+        listSiblings(cluster).forEach(SimulatedMachine::crash);
+        cluster.runFor(10);
+        assertThat(readBalance(cluster)).isEqualTo(BALANCE - 60);
     }
 
     private static DamageCluster createCluster(int standbyCount) {
