@@ -5,7 +5,7 @@ that had fallen behind kept the `history-outcomes` threads of the ledger nodes a
 
 | Cause | Change |
 |---|---|
-| Each round went to every copy, and repeated positions that were still in flight. | With over 128 undecided operations, a round goes to two copies, and each has one in flight. All copies and the participants follow after 300 ms without progress, or once the siblings have answered (`RepairSources`). A gateway's first fetch goes to two copies. |
+| Each round went to every copy, and repeated positions that were still in flight. | With over 128 undecided operations, a round goes to two copies, and each has one in flight. All copies follow after 300 ms without progress (`RepairSources`). A gateway's first fetch goes to two copies. |
 | A replica queued 64 lookups without a deadline or a budget, on a thread of its own. | A later round replaces a waiting one. A node reads at most 10,000 blocks a second for other copies, in pieces that take turns (`RepairLookups`, `LookupBudget`). |
 | Gateways shared those 64. | They have their own count, and no budget. |
 | Each request made the node thread encode all unwritten blocks. | Outcomes in memory are answered from there. A lookup scans only through its last position. |
@@ -38,3 +38,21 @@ the end of a backlog whose oldest operations wait for a lost ledger.
 
 **Tests.** `RepairLookupsTest`, `RepairSourcesTest`, `RepairTimeoutsTest`, `LedgerMonitorTest`, and in `StalledLedgerTest`, `largeBacklogHasOneRequestInFlightToEachSibling` and
 `relaysRerouteAroundSlowReplicasInTwoZonesBeforeAnyNodeFetches`.
+
+## A regression: waiting for the siblings' replies
+
+The first version also asked no participant, and published nothing again, while a request to a sibling was unanswered, for up to 300 ms.
+`DelayedRootsTest.dependentTransfersMeetTheDeadlineWithDelayedRoots` then missed its deadline of 3 s. There, one sibling of each replica is down, so only the participants
+can decide. In a traced run, a restarted replica asked only its siblings for 310 ms, while its undecided operations grew from 178 to 1,825. Its rounds then needed 5 s for
+those [contended queues](chained-fx-with-delayed-roots.md). Why publishing the reads again did not settle them sooner was not established.
+
+| Variant | Maximum latency of the test's 84 schedules | Schedules over 1 s |
+|---|---|---|
+| The first version | 3,575 ms | 5 |
+| A copy with none of the operations sends an empty reply | 4,157 ms | 2 |
+| No preference for siblings that are far ahead (a wrong guess, run on 6 schedules) | 3,575 ms | 3 of 6 |
+| No `RepairSources`: each round goes to every copy | 635 ms | 0 |
+| **The stage does not wait for replies (chosen)** | 422 ms | 0 |
+
+On 159 further schedules, the chosen variant took at most 804 ms. The limits of two copies and of one round in flight remain, and a participant is still asked only about operations that are 300 ms overdue.
+**Cost:** a lagging copy may ask two copies of each participant before its siblings' first reply.

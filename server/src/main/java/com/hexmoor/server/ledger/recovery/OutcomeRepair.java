@@ -201,8 +201,7 @@ public final class OutcomeRepair {
     private void startRound(long nowNanos) {
         boolean isOutage = oldestSinceNanos + RECENT_NANOS < nowNanos && engine.getResidentCount() > OLDEST_COUNT;
         firstRoundNanos = stage == Stage.AWAITING_RELAY ? nowNanos : firstRoundNanos;
-        boolean awaitsSiblings = nowNanos < siblingPreferenceEndNanos
-                || (nowNanos - firstRoundNanos < RepairTimeouts.WIDEN_NANOS && sources.hasRoundInFlight(nowNanos));
+        boolean awaitsSiblings = nowNanos < siblingPreferenceEndNanos;
         stage = switch (stage) {
             case AWAITING_RELAY -> Stage.ASKING_SIBLINGS;
             case ASKING_SIBLINGS -> awaitsSiblings ? stage : isOutage ? Stage.ROTATING : Stage.ASKING_PARTICIPANTS;

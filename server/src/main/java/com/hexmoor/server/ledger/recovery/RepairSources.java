@@ -43,10 +43,6 @@ final class RepairSources {
         pendingNanosByPeer.computeIfPresent(peer, (_, pendingNanos) -> pendingNanos <= sendNanos ? null : pendingNanos);
     }
 
-    boolean hasRoundInFlight(long nowNanos) {
-        return pendingNanosByPeer.keySet().stream().anyMatch(peer -> isInFlight(peer, nowNanos));
-    }
-
     /** The round of nowNanos itself is not in flight, because it has a request for each ledger of a peer. */
     private boolean isInFlight(int peer, long nowNanos) {
         long ageNanos = nowNanos - pendingNanosByPeer.getOrDefault(peer, nowNanos);
