@@ -662,6 +662,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [restore-from-another-network-namespace](restore-from-another-network-namespace.md) | A restore could fence a running cluster of another network namespace |
 | [stale-standbys-outvoted-the-last-replica](stale-standbys-outvoted-the-last-replica.md) | Stale standbys outvoted the last replica |
 | [token-ids-of-two-restores](token-ids-of-two-restores.md) | Two restores of one source assigned the same token ids |
+| [evicted-resolutions](evicted-resolutions.md) | Resolutions that wait for their hold are evicted |
+| [shadow-replays-a-short-history](shadow-replays-a-short-history.md) | A shadow replays a short history |
 
 ### Checkers, leads and costs
 

@@ -10,7 +10,7 @@ were allowed 600 s.
 **The check.** The 600 s were an option of those runs; the default of `--recovery-timeout` is 300 s. The manual now says that a run which
 needs more has missed the deadline. No result was wrong, and only faster lookups can meet it. None were built, and the runs were not repeated.
 
-**Test.** `OldRetryTest.retriesFromARemoteArchiveMeetTheAuditsDeadline` is an expected failure. It requires the same rate for 1,500 retries
+**Test.** `OldRetryTest.retriesFromARemoteArchiveMeetTheAuditsDeadline` was an expected failure when this was written, and [now passes](one-thread-took-all-archive-lookups.md). It requires the same rate for 1,500 retries
 from a simulated archive with an assumed 20 ms a call, so it is a model of the miss and no measurement. Its control has no latency.
 
 ## Why it stays open
