@@ -664,6 +664,8 @@ names are those of the code at that time. The [manual](../README.md#manual) desc
 | [token-ids-of-two-restores](token-ids-of-two-restores.md) | Two restores of one source assigned the same token ids |
 | [evicted-resolutions](evicted-resolutions.md) | Resolutions that wait for their hold are evicted |
 | [shadow-replays-a-short-history](shadow-replays-a-short-history.md) | A shadow replays a short history |
+| [fence-acknowledged-by-an-old-log](fence-acknowledged-by-an-old-log.md) | A rolled-back log acknowledges a fence (open) |
+| [init-omitted-a-host](init-omitted-a-host.md) | `init` omitted a host, and made a hundred gateways |
 
 ### Checkers, leads and costs
 

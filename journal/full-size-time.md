@@ -88,9 +88,21 @@ The last row: **p50 17 ms and p99 40 ms** (FX 19 and 43), against a limit of 11 
 
 **Now the machines mostly wait for the network, and the last are slower machines.** The last gateway lost 25% of its CPU time, and the clients had left another altogether. The JVMs use 16 cores.
 
+## Old and new on the same machines
+
+The final code, `0936f0f3`, alternated with `22598a6b` on one later allocation. Each run had a new cluster, in its own build's plan. [Performance](../docs/performance.md#120-small-machines) has the figures:
+a p50 of 23 to 27 ms against 50 to 59, and a p99 of 60 to 67 ms against 130 to 338. **The aim of 25 and 50 ms is missed on those hosts,** and the p50 is about 2.3 times its limit.
+
+What binds is the slow machines that nothing routes around. In the second and third runs the three roots lost 31 to 37% of their CPU time on average, and every USD result passes a root.
+The leader is at 7,200 packets a second and 59% busy. In the first run the gateways' phases add up to 17.5 ms, which leaves about 6 ms between them and the generators, against a round trip of 2.
+A slow leader hands over, but a slow root stays, although 49 spares are idle; moving that role is the next step. In the first 25 s of each run nothing was refused, but single seconds had a p99 of up to 377 ms.
+
+No shadow ran at the sampled times. The first two runs kept their first leader, and the third had one more election, whose log was not kept.
+The closed loops refused 0.9%, 3.9% and nothing, mostly for USD's backlog. Why a closed loop overflows a gateway's queue, after the [resends' charge](resends-filled-the-admission-window.md) was fixed, is not known.
+
 ## At its limits
 
-One run each, at `50bab243` or `51e4850d`, except the restart, which was at `2f38fd5d`. Only the faults' results were compared with the log.
+One run each, at `50bab243` or `51e4850d`, except the restart, at `2f38fd5d`, and the slow copy, at `0936f0f3`. Only the faults' results were compared with the log.
 
 | Load or fault | Result |
 |---|---|
@@ -99,6 +111,7 @@ One run each, at `50bab243` or `51e4850d`, except the restart, which was at `2f3
 | A USD replica is killed for 15 s | None failed; at most 63 ms |
 | The leader's zone is killed for 20 s | None failed. One second had a p99 of 307 ms, and the others 59 to 121 ms until 12 s after its return. |
 | 600,000/s | 22 and 46 ms (FX 24 and 51). In the warm-up, 12 were refused for waiting checks. |
+| 600,000/s, and one USD replica runs for 20 of each 100 ms | None refused. The seconds' p99 were 72 to 164 ms, against 76 to 127 just before. |
 | 3,000,000/s offered | 1,917,000/s acknowledged and the rest refused, with no timeout. Most FX was refused, so that is not the same mix. |
 | `tight-makers` at 200,000/s, on 3 million new accounts | 24 and 77 ms (FX 38 and 96); it fell to about 50 ms in the last seconds |
 | Closed loop | 1,253,000/s. With half the window 1,162,000; with a reroute at 500 ms in place of 150, 1,113,000. |
@@ -107,4 +120,4 @@ One run each, at `50bab243` or `51e4850d`, except the restart, which was at `2f3
 behind and skips, its zone repairs from the others, and outcomes reach the replicas later. That makes 100,000 to 190,000 checks a second wait in chains, against 300 at 200,000/s, on the threads that are already full.
 Some seconds have a p99 near 1 s and refusals, although the loop is closed. Next would be to keep those checks out of the graph, and to move USD's slices off the root.
 
-Not run here: retry floods, 15,000 event readers, a copy with a fifth of its CPU, and 1,000 machines.
+Not run here: retry floods, 15,000 event readers, and 1,000 machines, which would say little until 120 hold their aim.

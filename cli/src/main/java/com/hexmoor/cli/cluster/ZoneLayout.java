@@ -68,7 +68,8 @@ final class ZoneLayout {
         }
         for (List<Role> roles : selectBaseLayout(hosts.size())) {
             HostsFile.Entry host = remaining.removeFirst();
-            roles.stream().filter(layout::canAdd).forEach(role -> layout.assignRole(host, role));
+            List<Role> neededRoles = roles.stream().filter(layout::canAdd).toList();
+            (neededRoles.isEmpty() ? List.of(SPARE) : neededRoles).forEach(role -> layout.assignRole(host, role));
         }
         boolean hasDedicatedSequencer = hasSecondSequencer
                 && hosts.size() >= MIN_HOSTS_FOR_DEDICATED_SECOND_SEQUENCER
@@ -84,7 +85,9 @@ final class ZoneLayout {
         layout.splitStandbyNodes();
         layout.splitLedgerNodes(ledgers);
         if (hasSecondSequencer && !hasDedicatedSequencer) {
-            layout.addNode(layout.selectSecondSequencerHost(hosts), SEQUENCER, List.of());
+            HostsFile.Entry host = layout.selectSecondSequencerHost(hosts);
+            layout.nodes.removeIf(node -> node.role() == SPARE && node.host().equals(host.host()));
+            layout.addNode(host, SEQUENCER, List.of());
         }
         return layout.nodes;
     }
@@ -120,7 +123,7 @@ final class ZoneLayout {
             boolean needsRelay = largeHosts.size() - index <= getMaxCount(RELAY) - countNodes(RELAY);
             assignRole(largeHosts.get(index), role != LEDGER && needsRelay ? RELAY : role);
         }
-        smallHosts.forEach(host -> assignRole(host, canAdd(LEDGER) ? LEDGER : canAdd(STANDBY) ? STANDBY : GATEWAY));
+        smallHosts.forEach(host -> assignRole(host, canAdd(LEDGER) ? LEDGER : canAdd(STANDBY) ? STANDBY : SPARE));
     }
 
     /** A large host gets several processes, because part of each replica's work stays on its node's one thread. */

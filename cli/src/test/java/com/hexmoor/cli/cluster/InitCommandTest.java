@@ -142,6 +142,25 @@ class InitCommandTest {
                 .allSatisfy(node -> assertThat(node.ledgers()).containsExactly(0));
     }
 
+    @ParameterizedTest
+    @CsvSource({"21, 2", "21, 1", "14, 1"})
+    void usesEveryHostAndGivesASpareItsOwnWithFewLedgers(int hostCount, int ledgerCount) throws IOException {
+        runInit(listHosts(hostCount, 4), ledgerCount).assertSucceeded();
+
+        List<String> hosts =
+                readCluster().nodes().stream().map(NodeConfig::host).toList();
+        assertThat(hosts.stream().distinct()).hasSize(hostCount);
+        assertThat(readCluster().findNodes(Role.SPARE))
+                .allSatisfy(spare -> assertThat(hosts).containsOnlyOnce(spare.host()));
+    }
+
+    @Test
+    void makesSparesOfSmallHostsThatGetNoLedger() throws IOException {
+        runInit("a cores=32\nb cores=32\nc cores=32\n" + listHosts(117, 8), 4).assertSucceeded();
+
+        assertThat(readCluster().findNodes(Role.GATEWAY)).hasSizeLessThanOrEqualTo(9);
+    }
+
     private static String listHosts(int hostCount, int coreCount) {
         return IntStream.range(0, hostCount)
                 .mapToObj(index -> "h" + index + " cores=" + coreCount + "\n")
