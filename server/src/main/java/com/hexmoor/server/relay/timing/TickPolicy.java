@@ -2,6 +2,7 @@ package com.hexmoor.server.relay.timing;
 
 import com.hexmoor.server.cluster.ClusterConfig;
 import com.hexmoor.server.cluster.Role;
+import com.hexmoor.server.cluster.SettingKeys;
 import com.hexmoor.server.messages.FeedProtocol;
 
 /**
@@ -28,6 +29,10 @@ public final class TickPolicy {
     private static final long HEALTH_INTERVAL_NANOS_PER_RELAY = 2_000_000;
 
     private final long messageIntervalNanos;
+
+    /** False under locks, where each link of a chain passes the relay, and so would wait for a round of its own. */
+    private final boolean usesRounds;
+
     private int relayCount;
     private long smoothedExecutionNanos;
     private long loadIntervalNanos;
@@ -38,6 +43,7 @@ public final class TickPolicy {
 
     public TickPolicy(ClusterConfig cluster) {
         messageIntervalNanos = FeedProtocol.getMessageIntervalNanos(cluster);
+        usesRounds = !cluster.settings().get(SettingKeys.SCHEDULING).equals("locks");
         setCluster(cluster);
     }
 
@@ -67,7 +73,7 @@ public final class TickPolicy {
      * to answer bounds it, so that a fast network keeps its latency.
      */
     public long getRoundTimeoutNanos() {
-        return smoothedRoundNanos > MAX_ROUND_INTERVAL_NANOS
+        return !usesRounds || smoothedRoundNanos > MAX_ROUND_INTERVAL_NANOS
                 ? 0
                 : Math.min(smoothedRoundNanos * 3 / 2, 2 * smoothedExecutionNanos);
     }
