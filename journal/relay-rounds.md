@@ -49,3 +49,14 @@ Real processes at 30,000/s, on a machine with a load average of 57 to 97, verifi
 
 **The root at 1,500,000/s.** `RelayBenchmark` replays `clearing` in 139 to 191 ns a transfer on the node thread and 71 to 106 ns on the slicer, on an overloaded machine. That is
 about 0.35 cores, and no method has over 13% of it. The leaf that saturated at full size sent 43 MB/s through TLS and the tunnel, 17 of them to standbys. Nothing was changed for it.
+
+## Under locks
+
+**Found by** the fixed seed 7020694, which missed its deadline by 20 ms. With `scheduling=locks`, each link of a chain passes the relay, so each waited for a round of its own.
+Relays now use no rounds in that mode. The test is unchanged. The cells are the end of the last call in seconds, over five schedules:
+
+| Before rounds | With rounds | The final code, with rounds | The same without |
+|---|---|---|---|
+| 9.5 to 9.9 | 10.0 to 11.0; one missed | 10.7 to 11.0; two missed | 9.8 to 10.2 |
+
+The default mode decides a chain in the root, so it pays that wait once, as the table of dependent transfers shows.
